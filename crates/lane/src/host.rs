@@ -24,6 +24,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use self::timeliness::WorkerTimers;
+use crate::Effects;
 use crate::catch_up::CatchUpScheduler;
 use crate::clock_sync::ClockSync;
 use crate::consensus::Member;
@@ -140,7 +141,7 @@ impl LaneHost {
                 payload_split,
                 compression_budget: Default::default(),
                 lookup_count: 0,
-                next_chunk_request: now,
+                copying_lane_count: 0,
             },
             node: node.id,
             local_peers: Vec::new(),
@@ -178,6 +179,13 @@ impl LaneHost {
         let (head_round, mut health) = (order.get_end().round, health.build_status(peers));
         health.degradation = wall_clock.get_fault().or(health.degradation);
         lanes.map(move |lane| lane.get_status(head_round, health, self.get_disk_voter_status()))
+    }
+
+    /// Continues the copy of IDs of `lane` without waiting for a tick.
+    fn resume_backfill(&mut self, now: Timestamp, lane: LaneId, effects: &mut Effects) {
+        if let Some(index) = self.find_lane_index(lane).filter(|_| self.disk_check.is_none()) {
+            self.lanes[index].poll_backfill(now, &self.context, effects);
+        }
     }
 
     /// Calls `update` if this node hosts `lane`.

@@ -40,8 +40,8 @@ pub struct HostContext {
     pub random: Xoshiro256PlusPlus,
     /// The number of lookups issued so far.
     pub lookup_count: u64,
-    /// No lane asks for a chunk of IDs before this time.
-    pub next_chunk_request: Timestamp,
+    /// The lanes that lacked IDs at the last tick.
+    pub copying_lane_count: usize,
     /// The node's incarnation and the number of its synced records.
     pub synced_records: SyncedRecords,
     /// The number of records submitted to the write-ahead log, synced or not.

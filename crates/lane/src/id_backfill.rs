@@ -1,6 +1,6 @@
 //! Copies the IDs of one lane's gaps from its other members, and serves theirs.
 //!
-//! The receiver pulls one chunk at a time, oldest gap first, and holds the only cursor. Any member
+//! The receiver pulls a window of chunks, imports them in key order, oldest gap first, and holds the only cursor. Any member
 //! that holds a gap gives the same chunks, whatever its role and however far it has trimmed its log.
 //! A lost message, a restart or a change of donor therefore only repeats a request.
 //!
@@ -11,6 +11,8 @@
 //! A chunk lacks the records that have expired on its donor. It is therefore imported only once this
 //! member's own disk holds the donor's horizon, which refuses those IDs.
 
+mod read_ahead;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -20,10 +22,12 @@ use lanecast_protocol::{
 };
 use lanecast_timing::ChunkFetcher;
 
+use self::read_ahead::ReadAhead;
 use crate::{Effects, IdCommand, TransferCommand};
 
-/// The time between two requests of a node, over all of its lanes: at most 32 MiB/s.
-const REQUEST_INTERVAL: Duration = Duration::from_millis(16);
+/// The chunks that a node has requested and not yet imported, over all of its lanes: 8 MiB, which is
+/// 280 MB/s at a round trip of 30 ms. Each lane may have at least one.
+const WINDOW_CHUNK_COUNT: usize = 16;
 const REQUEST_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 /// The time between two checks whether the received records are indexed.
 const QUERY_INTERVAL: Duration = Duration::from_millis(50);
@@ -59,6 +63,7 @@ pub struct IdBackfill {
     fetcher: ChunkFetcher<(IdGap, IdKey)>,
     /// The last chunk of each donor for the gap and key that are being requested, with its horizon.
     chunks: BTreeMap<NodeId, (IdChunk, IdTime)>,
+    read_ahead: ReadAhead,
     /// The highest horizon that is committed, and synced in this member's log.
     synced_horizon: IdTime,
     /// Oldest first; `None` until the store has been asked for them.
@@ -67,7 +72,7 @@ pub struct IdBackfill {
     step: Step,
     /// How much of the oldest gap has been received.
     received_percent: u8,
-    /// The peers for which an export is outstanding.
+    /// The peer of each outstanding export.
     served_peers: Vec<NodeId>,
 }
 
@@ -83,6 +88,7 @@ impl IdBackfill {
             members: Vec::new(),
             fetcher: ChunkFetcher::new(Timestamp(0), None, REQUEST_TIMEOUT_MAX),
             chunks: BTreeMap::new(),
+            read_ahead: ReadAhead::default(),
             synced_horizon: IdTime(0),
             gaps: None,
             unrecorded_gap_count: 0,
@@ -165,6 +171,7 @@ impl IdBackfill {
             ImportState::Indexing => (Step::Query { due: now + QUERY_INTERVAL }, 99),
             ImportState::Complete | ImportState::ComparisonRecorded => {
                 tracing::info!(?gap, "IDs copied");
+                self.read_ahead = ReadAhead::default();
                 let gaps = self.gaps.get_or_insert_default();
                 gaps.retain(|other| *other != gap);
                 if state == ImportState::ComparisonRecorded {
@@ -179,15 +186,11 @@ impl IdBackfill {
         let mut donors = self.donors.iter().copied();
         donors.find(|&donor| Some(donor) == self.fetcher.get_donor());
         self.fetcher = ChunkFetcher::new(now, donors.next(), REQUEST_TIMEOUT_MAX);
+        self.read_ahead = ReadAhead::default();
     }
 
-    /// Takes the step that is due. All lanes of the node share `next_request_time`.
-    pub fn poll(
-        &mut self,
-        now: Timestamp,
-        next_request_time: &mut Timestamp,
-        effects: &mut Effects,
-    ) {
+    /// Takes the step that is due. `copying_lane_count` lanes of the node share its window.
+    pub fn poll(&mut self, now: Timestamp, copying_lane_count: usize, effects: &mut Effects) {
         match self.step {
             Step::Query { due } if now >= due => {
                 if let Some(gap) = self.find_next_gap() {
@@ -212,19 +215,56 @@ impl IdBackfill {
                 self.select_next_donor(now);
                 self.step = Step::Request { gap, first_key, due: now };
             }
-            Step::Request { gap, first_key, due } if now >= due.max(*next_request_time) => {
+            Step::Request { gap, first_key, due }
+                if now >= due && !gap.is_comparison() && self.chunks.is_empty() =>
+            {
+                let window_count = WINDOW_CHUNK_COUNT / copying_lane_count.max(1);
+                self.advance_window(now, gap, first_key, window_count, effects);
+            }
+            Step::Request { gap, first_key, due } if now >= due => {
                 let members = self.list_pending_members(gap);
                 let donors = members.as_ref().unwrap_or(&self.donors);
                 if let Some(donor) = self.fetcher.poll_request(now, donors, (gap, first_key)) {
                     let request = LaneMessage::IdChunkRequest { gap, first_key };
                     effects.outbox.send_message(to_endpoint(donor), request);
-                    *next_request_time = now.max(*next_request_time + REQUEST_INTERVAL);
                 }
             }
             Step::Query { .. }
             | Step::WaitForStore
             | Step::WaitForHorizon { .. }
             | Step::Request { .. } => {}
+        }
+    }
+
+    /// Imports the chunk for `first_key` if it has arrived, and requests it or later ones.
+    fn advance_window(
+        &mut self,
+        now: Timestamp,
+        gap: IdGap,
+        first_key: IdKey,
+        window_count: usize,
+        effects: &mut Effects,
+    ) {
+        self.read_ahead.select_gap(gap);
+        self.fetcher.retain_keys(|&(other_gap, _)| other_gap == gap);
+        if let Some((donor, chunk, horizon)) = self.read_ahead.take_chunk(first_key) {
+            self.chunks.insert(donor, (chunk, horizon));
+            self.import_or_wait(now, gap, first_key, effects);
+        }
+        let requested_keys = self.fetcher.get_requested_keys();
+        let is_missing =
+            self.chunks.is_empty() && requested_keys.iter().all(|&(_, key)| key > first_key);
+        let request_count = (window_count.saturating_sub(self.read_ahead.get_chunk_count()))
+            .max(requested_keys.len() + usize::from(is_missing));
+        let keys = is_missing.then_some(first_key).into_iter();
+        let keys = keys.chain(self.read_ahead.generate_keys(first_key)).map(|key| (gap, key));
+        if let Some((donor, keys)) =
+            self.fetcher.poll_requests(now, &self.donors, keys, request_count)
+        {
+            for &(gap, first_key) in keys {
+                let request = LaneMessage::IdChunkRequest { gap, first_key };
+                effects.outbox.send_message(to_endpoint(donor), request);
+            }
         }
     }
 
@@ -247,14 +287,17 @@ impl IdBackfill {
         effects: &mut Effects,
     ) {
         let Some(chunk) = chunk else { return self.fetcher.handle_refusal(now, source) };
+        let was_requested = self.fetcher.accept_chunk(now, (chunk.gap, chunk.first_key));
         if let Step::Request { gap, first_key, .. } = self.step
             && (chunk.gap, chunk.first_key) == (gap, first_key)
         {
-            self.fetcher.accept_chunk(now, (gap, first_key));
+            self.read_ahead.measure_stride(&chunk);
             self.chunks.insert(source, (*chunk, horizon));
             if !gap.is_comparison() || self.has_all_compared_chunks(gap) {
                 self.import_or_wait(now, gap, first_key, effects);
             }
+        } else if was_requested {
+            self.read_ahead.insert_chunk((source, *chunk, horizon));
         }
     }
 
@@ -265,7 +308,7 @@ impl IdBackfill {
         first_key: IdKey,
         effects: &mut Effects,
     ) {
-        if !self.served_peers.contains(&peer) {
+        if self.served_peers.iter().filter(|&&other| other == peer).count() < WINDOW_CHUNK_COUNT {
             self.served_peers.push(peer);
             effects.transfer_commands.push(TransferCommand::Export { peer, gap, first_key });
         }
@@ -278,7 +321,7 @@ impl IdBackfill {
         horizon: IdTime,
         outbox: &mut Outbox,
     ) {
-        self.served_peers.retain(|&other| other != peer);
+        self.served_peers.extract_if(.., |other| *other == peer).next();
         outbox.send_message(
             to_endpoint(peer),
             LaneMessage::IdChunkReply { lane: self.lane, chunk, horizon },

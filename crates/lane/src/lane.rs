@@ -82,16 +82,11 @@ impl Lane {
     }
 
     /// Copies the IDs that this member lacks.
-    pub fn poll_backfill(
-        &mut self,
-        now: Timestamp,
-        context: &mut HostContext,
-        effects: &mut Effects,
-    ) {
+    pub fn poll_backfill(&mut self, now: Timestamp, context: &HostContext, effects: &mut Effects) {
         if self.is_dormant() {
             return;
         }
-        self.backfill.poll(now, &mut context.next_chunk_request, effects);
+        self.backfill.poll(now, context.copying_lane_count, effects);
     }
 
     /// Handles `message`. Appends are dropped while the disk or the ID index is behind; the leader

@@ -20,7 +20,7 @@ pub trait IdTransferStore {
     -> Result<ImportState, Self::Error>;
 }
 
-/// A host has at most one export per lane and peer outstanding, and one import per lane.
+/// A host has at most one window of exports per lane and peer outstanding, and one import per lane.
 #[derive(Debug)]
 pub enum TransferCommand {
     Export {

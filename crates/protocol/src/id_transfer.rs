@@ -130,6 +130,20 @@ impl IdChunk {
         IdChunk { missing_positions, needs_comparison, ..self }.update_checksum()
     }
 
+    /// Returns the part from `first_key` on, unless the chunk lacks that key or has a wrong checksum.
+    pub fn skip_to_key(&self, first_key: IdKey) -> Option<IdChunk> {
+        if first_key < self.first_key || self.next_key.is_some_and(|next_key| next_key <= first_key)
+        {
+            return None;
+        }
+        let (records, _) = self.records.as_chunks();
+        let skipped_count = records.partition_point(|bytes| decode_id_record(bytes).0 < first_key);
+        let records = self.records.slice(skipped_count * ID_RECORD_BYTES..);
+        // The old checksum is verified last, so that it covers the bytes while the new one is computed.
+        let part = IdChunk { first_key, records, ..self.clone() }.update_checksum();
+        (self.checksum == self.compute_checksum()).then_some(part)
+    }
+
     fn update_checksum(self) -> IdChunk {
         IdChunk { checksum: self.compute_checksum(), ..self }
     }

@@ -27,7 +27,7 @@ pub const CONTROL_VOTE_BYTES_MAX: usize = 2 << 10;
 pub enum Channel {
     Control,
     Bulk,
-    /// One of a forwarder's further connections to a consumer, from 1.
+    /// One of a forwarder's further connections to a consumer, or a donor's for chunks of IDs, from 1.
     Feed(u8),
 }
 
@@ -112,6 +112,12 @@ impl NodeMessage {
         {
             return Channel::Feed(feed.connection_index);
         }
+        // A window of chunks must not delay appends and forwards.
+        if let NodeMessage::Lane(LaneMessage::IdChunkReply { lane, .. }) = self {
+            return Channel::Feed(
+                1 + (lane.to_index() % (crate::FEED_CONNECTION_COUNT_MAX - 1)) as u8,
+            );
+        }
         if self.is_bulk() { Channel::Bulk } else { Channel::Control }
     }
 
@@ -130,12 +136,9 @@ impl NodeMessage {
                     | ConsensusMessage::Install { .. }
             ),
             NodeMessage::Lane(LaneMessage::Health(report)) => !report.is_urgent,
-            NodeMessage::Lane(message) => matches!(
-                message,
-                LaneMessage::IdChunkReply { .. }
-                    | LaneMessage::Forward { .. }
-                    | LaneMessage::IdQuery(_)
-            ),
+            NodeMessage::Lane(message) => {
+                matches!(message, LaneMessage::Forward { .. } | LaneMessage::IdQuery(_))
+            }
             NodeMessage::Gateway(_) => false,
             NodeMessage::Aggregator(message) => matches!(message, AggregatorMessage::Marks { .. }),
             NodeMessage::Replica(ReplicaMessage::Relay(message)) | NodeMessage::Relay(message) => {

@@ -35,6 +35,11 @@ impl<K: Copy + PartialEq> ChunkFetcher<K> {
         &self.requested
     }
 
+    /// Stops waiting for the keys for which `is_needed` does not hold.
+    pub fn retain_keys(&mut self, is_needed: impl FnMut(&K) -> bool) {
+        self.requested.retain(is_needed);
+    }
+
     /// Returns the time of the last chunk, or of `new`.
     pub fn get_progress_time(&self) -> Timestamp {
         self.progress_time
@@ -66,7 +71,7 @@ impl<K: Copy + PartialEq> ChunkFetcher<K> {
 
     /// Does what `poll_requests` does with a window of one, in which `key` replaces any other.
     pub fn poll_request(&mut self, now: Timestamp, donors: &[NodeId], key: K) -> Option<NodeId> {
-        self.requested.retain(|&other| other == key);
+        self.retain_keys(|&other| other == key);
         self.poll_requests(now, donors, std::iter::once(key), 1).map(|(donor, _)| donor)
     }
 

@@ -70,6 +70,7 @@ impl LaneHost {
                 self.update_backfill(gap.lane, |backfill| {
                     backfill.handle_imported(now, gap, state)
                 });
+                self.resume_backfill(now, gap.lane, effects);
             }
             Completion::Exported { lane, peer, chunk } => {
                 if let Some(lane) = self.find_lane(lane) {

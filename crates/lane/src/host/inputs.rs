@@ -160,6 +160,7 @@ impl LaneHost {
                 self.update_backfill(lane, |backfill| {
                     backfill.handle_reply(now, source.node, chunk, horizon, effects)
                 });
+                self.resume_backfill(now, lane, effects);
             }
             LaneMessage::VotersRequest { lane } => {
                 if let Some(lane) = self.find_lane(lane) {

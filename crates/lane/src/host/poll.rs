@@ -82,9 +82,11 @@ impl LaneHost {
         let has_leadership_changed = self.update_leaderships(now, ended_round);
         let has_health_changed = self.disk_check.is_none() && self.update_health(now);
         if self.disk_check.is_none() {
+            let lanes = self.lanes.iter().filter(|lane| !lane.has_all_ids() && !lane.is_dormant());
+            self.context.copying_lane_count = lanes.count();
             for lane in &mut self.lanes {
                 lane.handle_tick(now, ended_round, &mut self.context);
-                lane.poll_backfill(now, &mut self.context, effects);
+                lane.poll_backfill(now, &self.context, effects);
                 lane.poll_retirement(now, &mut effects.outbox);
             }
         }

@@ -1,6 +1,8 @@
 //! Which donors are asked, and which of their chunks reach the store together.
 
-use lanecast_protocol::NodeMessage;
+use lanecast_protocol::{IdRecord, NodeMessage, PayloadHash};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 
 use super::*;
 
@@ -34,7 +36,7 @@ impl Receiver {
         for _ in 0..100 * second_count {
             self.now = self.now + Duration::from_millis(10);
             let (now, mut effects) = (self.now, Effects::default());
-            self.backfill.poll(now, &mut Timestamp(0), &mut effects);
+            self.backfill.poll(now, 1, &mut effects);
             for (endpoint, message) in std::mem::take(&mut effects.outbox.messages) {
                 if let NodeMessage::Lane(LaneMessage::IdChunkRequest { gap, first_key }) = message
                     && running_peers.contains(&endpoint.node)
@@ -147,4 +149,78 @@ fn chunk_waits_until_the_horizon_of_its_donor_is_synced_or_overwritten() {
             assert!(receiver.backfill.is_complete());
         }
     }
+}
+
+/// Copies 200 chunks of `chunk_record_count` random keys. All requests of one round trip are answered together, in
+/// reverse order, except every `loss_interval`-th. Returns the number of round trips and of requests.
+fn copy_random_keys(chunk_record_count: usize, loss_interval: usize) -> (usize, usize) {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    let record = IdRecord::new(Position(0), PayloadHash(0), false);
+    let mut records =
+        Vec::from_iter((0..200 * chunk_record_count).map(|_| (IdKey(random.random()), record)));
+    records.sort_unstable_by_key(|record| record.0);
+    let build_chunk = |gap, first_key| {
+        let rest = &records[records.partition_point(|record| record.0 < first_key)..];
+        let next_key = rest.get(chunk_record_count).map(|record| record.0);
+        IdChunk::new(gap, first_key, next_key, &rest[..rest.len().min(chunk_record_count)])
+    };
+
+    let (mut backfill, mut effects) =
+        (Receiver::new(&[build_gap()], 1).backfill, Effects::default());
+    let (mut imported_records, mut next_key, mut request_count) = (Vec::new(), Some(IdKey(0)), 0);
+    for round_trip_count in 0..10_000 {
+        let now = Timestamp(0) + Duration::from_millis(30) * round_trip_count as u32;
+        backfill.poll(now, 1, &mut effects);
+        for (endpoint, message) in std::mem::take(&mut effects.outbox.messages).into_iter().rev() {
+            let NodeMessage::Lane(LaneMessage::IdChunkRequest { gap, first_key }) = message else {
+                panic!("{message:?}")
+            };
+            request_count += 1;
+            if request_count % loss_interval != 0 {
+                let chunk = Some(Box::new(build_chunk(gap, first_key)));
+                backfill.handle_reply(now, endpoint.node, chunk, IdTime(0), &mut effects);
+                backfill.poll(now, 1, &mut effects);
+            }
+        }
+        assert!(backfill.read_ahead.get_chunk_count() <= WINDOW_CHUNK_COUNT + 1);
+        while let Some(TransferCommand::Import { gap, chunks }) = effects.transfer_commands.pop() {
+            for chunk in chunks {
+                assert_eq!(Some(chunk.first_key), next_key);
+                imported_records.extend(chunk.decode_records().unwrap());
+                next_key = chunk.next_key;
+            }
+            let Some(next_key) = next_key else {
+                assert!(imported_records == records, "the copy differs");
+                return (round_trip_count, request_count);
+            };
+            backfill.handle_imported(now, gap, ImportState::Receiving { next_key });
+            backfill.poll(now, 1, &mut effects);
+        }
+    }
+    panic!("the copy has stopped at {next_key:?}")
+}
+
+#[test]
+fn copy_takes_one_round_trip_per_window_and_few_extra_requests() {
+    let (round_trip_count, request_count) = copy_random_keys(IdChunk::RECORD_COUNT_MAX, usize::MAX);
+    assert!(round_trip_count <= 20, "round_trip_count={round_trip_count}");
+    assert!(request_count <= 215, "request_count={request_count}");
+}
+
+#[test]
+fn copy_is_exact_although_replies_are_lost_and_small_chunks_leave_holes() {
+    for loss_interval in [3, 17, usize::MAX] {
+        copy_random_keys(8, loss_interval);
+    }
+}
+
+#[test]
+fn skipping_keys_does_not_hide_a_wrong_checksum() {
+    let record = IdRecord::new(Position(0), PayloadHash(0), false);
+    let records = [1, 3, 5].map(|key| (IdKey(key), record));
+    let mut chunk = IdChunk::new(build_gap(), IdKey(1), Some(IdKey(7)), &records);
+    assert_eq!(chunk.skip_to_key(IdKey(3)).unwrap().decode_records().unwrap(), records[1..]);
+    assert_eq!([0, 7].map(|key| chunk.skip_to_key(IdKey(key))), [None, None]);
+    chunk.next_key = Some(IdKey(9));
+    assert_eq!(chunk.skip_to_key(IdKey(3)), None);
 }
