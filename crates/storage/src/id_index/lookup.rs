@@ -3,9 +3,10 @@
 //! The cost of a lookup is cache misses. Each stage handles the whole batch in a short loop, so
 //! that the misses, and the disk reads, of different keys overlap.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
-use lanecast_protocol::{IdLookup, IdRecord};
+use lanecast_protocol::{IdLookup, IdRecord, LaneId};
 
 use super::catalog::Catalog;
 use super::error::Result;
@@ -21,12 +22,17 @@ struct Candidate {
     key_index: usize,
     /// `None` stands for the lane's disk filter.
     run_index: Option<usize>,
+    /// Whether the lane's other covered runs must be read if this one lacks the key.
+    is_guess: bool,
 }
 
 /// The reused memory of the owner thread's lookups.
 #[derive(Default)]
 pub(super) struct Searcher {
     candidates: Vec<Candidate>,
+    /// The file of each lane's covered run that had the last key found. The IDs of a file that is submitted
+    /// again or looked up are mostly in one run, so that run is read first.
+    recent_file_numbers: BTreeMap<LaneId, u64>,
 }
 
 /// Loads into the CPU cache all that the lookups of absent `keys` read.
@@ -102,14 +108,16 @@ impl Searcher {
                 if run.filter.may_contain(key, &key_bits) && run.hours.contains_hour(hour) {
                     match run.is_covered {
                         true => needs_disk_filter = true,
-                        false => self
-                            .candidates
-                            .push(Candidate { key_index, run_index: Some(run_index) }),
+                        false => self.candidates.push(Candidate {
+                            key_index,
+                            run_index: Some(run_index),
+                            is_guess: false,
+                        }),
                     }
                 }
             }
             if needs_disk_filter {
-                self.candidates.push(Candidate { key_index, run_index: None });
+                self.candidates.push(Candidate { key_index, run_index: None, is_guess: false });
             }
         }
     }
@@ -123,7 +131,7 @@ impl Searcher {
             let partition = filter_cache.find_partition(lane, catalog.get_disk_filter(lane), key);
             partition.inspect(|partition| partition.prefetch_key(key));
         }
-        self.candidates.retain(|&Candidate { key_index, run_index }| {
+        self.candidates.retain(|&Candidate { key_index, run_index, .. }| {
             let IdLookup { lane, key, .. } = keys[key_index];
             run_index.is_some()
                 || (filter_cache.find_partition(lane, catalog.get_disk_filter(lane), key))
@@ -132,7 +140,7 @@ impl Searcher {
     }
 
     /// Reads all candidates concurrently, and replaces them with the runs behind the disk filters that
-    /// matched. Returns the number of reads.
+    /// matched and the guesses that failed. Returns the number of reads.
     fn read_candidates(
         &mut self,
         catalog: &Catalog,
@@ -140,7 +148,8 @@ impl Searcher {
         answers: &mut [Option<IdRecord>],
     ) -> Result<u64> {
         let read_count = self.candidates.len();
-        for &Candidate { key_index, run_index } in self.candidates.iter().filter(|_| read_count > 1)
+        for &Candidate { key_index, run_index, .. } in
+            self.candidates.iter().filter(|_| read_count > 1)
         {
             let IdLookup { lane, key, .. } = keys[key_index];
             match run_index {
@@ -149,19 +158,36 @@ impl Searcher {
             }
         }
         for index in 0..read_count {
-            let Candidate { key_index, run_index } = self.candidates[index];
+            let Candidate { key_index, run_index, is_guess } = self.candidates[index];
             let IdLookup { lane, key, hour } = keys[key_index];
-            let runs = catalog.get_runs(lane);
             if answers[key_index].is_some() {
                 continue;
-            } else if let Some(run_index) = run_index {
-                answers[key_index] = runs[run_index].read_record(key)?;
+            }
+            let runs = catalog.get_runs(lane);
+            let covered_indexes = (0..runs.len())
+                .filter(|&index| runs[index].is_covered && runs[index].hours.contains_hour(hour));
+            let build_candidate =
+                |index, is_guess| Candidate { key_index, run_index: Some(index), is_guess };
+            if let Some(run_index) = run_index {
+                let run = &runs[run_index];
+                answers[key_index] = run.read_record(key)?;
+                if answers[key_index].is_some() && run.is_covered {
+                    self.recent_file_numbers.insert(lane, run.descriptor.file_number);
+                } else if is_guess {
+                    let other_indexes = covered_indexes.filter(|&index| index != run_index);
+                    self.candidates
+                        .extend(other_indexes.map(|index| build_candidate(index, false)));
+                }
             } else if catalog.get_disk_filter(lane).probe_key(key)? {
-                let indexes = (0..runs.len()).filter(|&index| {
-                    runs[index].is_covered && runs[index].hours.contains_hour(hour)
-                });
-                self.candidates
-                    .extend(indexes.map(|index| Candidate { key_index, run_index: Some(index) }));
+                let recent_number = self.recent_file_numbers.get(&lane);
+                let is_recent =
+                    |&index: &usize| Some(&runs[index].descriptor.file_number) == recent_number;
+                match covered_indexes.clone().find(is_recent) {
+                    Some(index) => self.candidates.push(build_candidate(index, true)),
+                    None => self
+                        .candidates
+                        .extend(covered_indexes.map(|index| build_candidate(index, false))),
+                }
             }
         }
         self.candidates.drain(..read_count);

@@ -35,7 +35,9 @@ const PACING_FACTOR: f64 = 2.0;
 /// Merge outputs below this fraction of a memtable, times the fan-in, all have level 1. More levels
 /// for small runs would only add filter probes.
 const SMALL_RUN_DIVISOR: usize = 32;
-/// The lowest speed of a spill, which also copies the whole disk filter.
+/// A spill's speed as a multiple of the other jobs'. For each new record it copies 1.5 blocks of the disk
+/// filter, and its rebuilds read 3 records.
+const SPILL_PACING_FACTOR: f64 = 4.0;
 const SPILL_RECORDS_PER_SECOND_MIN: u32 = 1_000_000;
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -301,7 +303,9 @@ impl Worker {
             JobKind::Spill if self.catalog.lanes.iter().any(LaneRuns::is_spill_urgent) => {
                 f64::INFINITY
             }
-            JobKind::Spill => records_per_second.max(SPILL_RECORDS_PER_SECOND_MIN.into()),
+            JobKind::Spill => {
+                (SPILL_PACING_FACTOR * records_per_second).max(SPILL_RECORDS_PER_SECOND_MIN.into())
+            }
             JobKind::Flush | JobKind::Merge { .. } => records_per_second,
         };
         let interval = Duration::from_secs_f64(record_count as f64 / records_per_second);

@@ -162,6 +162,17 @@ fn each_step_of_a_spill_finds_all_records_and_keeps_the_cache() {
 }
 
 #[test]
+fn old_ids_cost_two_reads_each_if_they_are_looked_up_in_their_order() {
+    let mut index = open_inline_index(&MemoryDisk::default(), 30_000);
+    insert_records(&mut index, 0..100_000, NO_HOUR);
+    let runs = index.shared.lock_state().catalog.get_runs(LaneId(0)).to_vec();
+    assert!(runs.iter().filter(|run| run.is_covered).count() >= 5);
+    assert_records_are_found(&mut index, 0..100_000, NO_HOUR);
+    let statistics = index.get_statistics();
+    assert!(statistics.read_count < statistics.found_record_count * 22 / 10, "{statistics:?}");
+}
+
+#[test]
 fn partition_of_an_earlier_disk_filter_is_not_used() {
     let mut index = open_inline_index(&MemoryDisk::default(), 60_000);
     insert_records(&mut index, 0..20_000, NO_HOUR);
