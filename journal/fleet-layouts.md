@@ -27,3 +27,23 @@ Latencies are milliseconds; a p99 is that of the worst region.
 - **Fewer, fuller nodes were the wrong guess here.** One of them on a starved host limits the cluster. Their gateways' mean ordering latency was 264 and 295 ms, against 98 to 233.
 - The third row is the layout and the product code that had a p99 of 184 to 226 ms on [another fleet](apply-only-fleet.md). Here seven lane machines lost about half of their CPU at once, the rate fell to 1.1 million for 12 s,
   and the last backlog drained 7 s after the load. The hosts thus matter more than any of these layouts, and single runs cannot rank the three that held.
+
+## Stages
+
+Question: which stages hold the 12 ms that three separate machines add, and the further 25 ms of 33 machines? Do five members, or a failure timeout of 100 ms, hide starved machines?
+
+Commit `f839cad2`, on 60 new machines of the same kind: 33 lanes, and per region 1 full and 2 apply-only replicas. One run each, with a late generator. The figures are east's means in milliseconds;
+[the stages](../docs/monitoring.md#stages) are defined in the manual. The least possible age of a round in east is 32.
+
+| Lane nodes; members | tx/s | Gateway's wait | A lane's commit age | The slowest lane's | Ordering | Results' wait | Acknowledgement p50, east; west | Worst p99 | Result p99 |
+|---|--:|--:|--:|--:|--:|--:|---|--:|--:|
+| 3; 3 | 50,000 | 2.2 | 33.5 | 39.8 | 44.5 | 5.4 | 54; 75 | 108 | 120 |
+| 33; 3 | 50,000 | 0.9 | 33.1 | 48.3 | 53.1 | 7.3 | 57; 79 | 144 | 179 |
+| 33; 3 | 1.5 million | 4.8 | 34.5 | 64.3 | 83.0 | 14.2 | 85; 101 | 698 | 715 |
+| 33; 3, failure timeout of 100 ms | 1.5 million | 4.5 | 34.1 | 73.6 | 88.4 | 14.6 | 90; 106 | 299 | 381 |
+| 33; 5 | 1.5 million | 3.3 | 32.8 | 54.9 | 67.0 | 18.7 | 71; 96 | 217 | 364 |
+
+- **The average lane is as fast at peak as at 3% of it. The slowest lane of each round is the latency:** it adds 6 ms with 3 nodes, 15 with 33, and 30 at peak. Syncs take 2 ms, and a step of a role 0.1.
+- Three machines add their 12 ms in small parts: 8 in the round's age (each hop's transit exceeds half of the shortest round trip by 2.5 ms, and a sync takes 1.7), and the rest in the hops of the forward and the client.
+- A longer failure timeout removes elections (4 leader changes instead of 16), and lets starved leaders hold each round for longer.
+- Five members hide one slow follower, and give a starved leader a successor in its own region. They cost 0.1 cores and 24 MB/s per lane machine.
