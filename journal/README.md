@@ -40,6 +40,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [The ID index never runs ahead of its own log](id-index-behind-the-log.md)
 - [Expiry of UUIDv7 IDs](id-expiry.md)
 - [IDs expire only by a client's policy](id-policies.md)
+- [IDs that are scoped by a business date](business-dates.md)
 - [An upgrade's comparison of IDs waits for every member](id-comparison-waits.md)
 - [Look-ups by ID](lookups.md)
 - [A lookup's statuses are of one epoch](lookup-epochs.md)

@@ -108,9 +108,11 @@ class AsyncClient(BaseClient):
         """See `Client.submit_many`."""
         return await self._dispatcher.wait_for_result(self._start_submission(postings))
 
-    async def look_up_ids(self, ids: Iterable[Id], *, owner: int | None = None) -> list[Lookup]:
+    async def look_up_ids(
+        self, ids: Iterable[Id], *, owner: int | None = None, date: datetime.date | None = None
+    ) -> list[Lookup]:
         """See `Client.look_up_ids`."""
-        return await self._dispatcher.wait_for_result(self._start_lookup(ids, owner))
+        return await self._dispatcher.wait_for_result(self._start_lookup(ids, owner, date))
 
     async def fetch_balances(
         self, accounts: Iterable[int], *, min_position: int | None = None

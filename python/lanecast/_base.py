@@ -67,19 +67,23 @@ class BaseClient:
         return Request(
             self._connection.submit_postings(items),
             lambda rows: [
-                Outcome(posting.transaction_id, *row)
-                for posting, row in zip(items, rows, strict=True)
+                Outcome(
+                    posting.transaction_id, status, position, result, posting.transaction_id_date
+                )
+                for posting, (status, position, result) in zip(items, rows, strict=True)
             ],
         )
 
-    def _start_lookup(self, ids: Iterable[Id], owner: int | None) -> Request[list[Lookup]]:
+    def _start_lookup(
+        self, ids: Iterable[Id], owner: int | None, date: datetime.date | None
+    ) -> Request[list[Lookup]]:
         if isinstance(ids, str | bytes):
             raise TypeError("ids must be an iterable of IDs, not one ID")
         items = list(ids)
         return Request(
-            self._connection.look_up_ids(items, owner),
+            self._connection.look_up_ids(items, owner, date),
             lambda rows: [
-                Lookup(id_, status, position, result, as_of, build_time(time))
+                Lookup(id_, status, position, result, as_of, build_time(time), date)
                 for id_, (status, position, result, as_of, time) in zip(items, rows, strict=True)
             ],
         )
@@ -165,9 +169,13 @@ def build_balance(row: tuple[Any, ...], position: int) -> Balance:
     return Balance(account, owner, balance, limit, position, currency, reserved, frozen, status)
 
 
+def build_date(text: str | None = None) -> datetime.date | None:
+    return None if text is None else datetime.date.fromisoformat(text)
+
+
 def build_transaction(fields: dict[str, Any]) -> Transaction:
     pop = fields.pop
-    time = build_time(pop("time"))
+    time, date = build_time(pop("time")), build_date(pop("transaction_id_date", None))
     return Transaction(
         pop("position"),
         pop("client_id"),
@@ -176,6 +184,7 @@ def build_transaction(fields: dict[str, Any]) -> Transaction:
         pop("memo", ""),
         build_operation(fields),
         time,
+        date,
     )
 
 

@@ -48,9 +48,14 @@ class Client(BaseClient):
         """
         return wait_for_result(self._start_submission(postings))
 
-    def look_up_ids(self, ids: Iterable[Id], *, owner: int | None = None) -> list[Lookup]:
-        """Returns what is known about each ID. Only the operator or an auditor may set `owner`."""
-        return wait_for_result(self._start_lookup(ids, owner))
+    def look_up_ids(
+        self, ids: Iterable[Id], *, owner: int | None = None, date: datetime.date | None = None
+    ) -> list[Lookup]:
+        """Returns what is known about each ID, within the business date `date` if it has one.
+
+        Only the operator or an auditor may set `owner`.
+        """
+        return wait_for_result(self._start_lookup(ids, owner, date))
 
     def fetch_balances(
         self, accounts: Iterable[int], *, min_position: int | None = None

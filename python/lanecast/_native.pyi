@@ -1,3 +1,4 @@
+import datetime
 import os
 from collections.abc import Iterable
 from typing import Any, Generic, Self, TypeVar, final
@@ -39,7 +40,7 @@ class Connection:
         self, postings: Iterable[Posting]
     ) -> Call[list[tuple[SubmitStatus, int | None, str | None]]]: ...
     def look_up_ids(
-        self, ids: Iterable[Id], owner: int | None
+        self, ids: Iterable[Id], owner: int | None, date: datetime.date | None
     ) -> Call[list[tuple[LookupStatus, int | None, str | None, int | None, int | None]]]: ...
     def fetch_balances(
         self, accounts: Iterable[int], min_position: int | None

@@ -4,7 +4,7 @@ import datetime
 from typing import Any
 
 from . import _native
-from ._base import Request, build_balance, build_time
+from ._base import Request, build_balance, build_date, build_time
 from .errors import InvalidRequestError
 from .models import Balance, StatementEntry, StatementPage
 
@@ -25,6 +25,12 @@ class AccountPager:
     def _convert_page(self, page: tuple[int, list[tuple[Any, ...]], int | None]) -> list[Balance]:
         position, rows, self._next_account = page
         return [build_balance(row, position) for row in rows]
+
+
+def build_entry(position: int, unix_ms: int | None, *values: Any) -> StatementEntry:
+    """`values` has the later fields of the entry, and the ID's date only if it has one."""
+    fields: list[Any] = [*values[:10], build_date(*values[10:])]
+    return StatementEntry(position, build_time(unix_ms), *fields)
 
 
 class StatementPager:
@@ -59,5 +65,5 @@ class StatementPager:
     ) -> StatementPage:
         start, stop, opening_balance, closing_balance, rows, last_stop, self._epoch = page
         self._bounds = (stop, last_stop - 1, None, None) if stop < last_stop else None
-        entries = [StatementEntry(row[0], build_time(row[1]), *row[2:]) for row in rows]
+        entries = [build_entry(*row) for row in rows]
         return StatementPage(start, stop, opening_balance, closing_balance, entries)

@@ -230,6 +230,8 @@ class Posting:
     transaction_id: Id
     operation: Operation
     memo: str | bytes = ""
+    transaction_id_date: datetime.date | None = field(default=None, kw_only=True)
+    """The business date that scopes the ID, for a client with that ID policy. Retries keep it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -241,6 +243,7 @@ class Outcome:
     position: int | None
     result: str | None
     """The ledger's result. `None` without an acknowledgement, or if the timeout passed first."""
+    transaction_id_date: datetime.date | None = None
 
     @property
     def is_acknowledged(self) -> bool:
@@ -267,6 +270,7 @@ class Lookup:
     as_of: int | None
     time: datetime.datetime | None = field(default=None, compare=False)
     """The commit time of `position`, in UTC."""
+    transaction_id_date: datetime.date | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -304,6 +308,7 @@ class Transaction:
     """The raw payload, if it is not a ledger operation."""
     time: datetime.datetime | None = field(default=None, compare=False)
     """The commit time, in UTC. `None` at a position from before the cluster had commit times."""
+    transaction_id_date: datetime.date | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -323,6 +328,7 @@ class StatementEntry:
     hold_amount: int | None = None
     """With `reserved`: the amount of the hold, which is negative for the payer."""
     frozen: Frozen | None = None
+    transaction_id_date: datetime.date | None = None
 
 
 @dataclass(frozen=True, slots=True)

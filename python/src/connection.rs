@@ -30,7 +30,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use crate::call::{Call, lock_mutex};
 use crate::convert::{
     ClosedError, ConfigurationError, InvalidRequestError, RecordConverter, convert_error,
-    extract_bytes, extract_integer, extract_items, extract_posting,
+    extract_date, extract_id, extract_integer, extract_items, extract_posting,
 };
 
 /// The calls of a batch that start before its first outcome. Each outcome allows two more, so that a
@@ -277,8 +277,14 @@ impl Connection {
         }))
     }
 
-    fn look_up_ids(&self, ids: &Bound<'_, PyAny>, owner: Option<u32>) -> PyResult<Call> {
-        let ids = extract_items(ids, "ids", |id| Ok(extract_bytes(id, "an ID")?.to_vec()))?;
+    fn look_up_ids(
+        &self,
+        ids: &Bound<'_, PyAny>,
+        owner: Option<u32>,
+        date: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<Call> {
+        let date = date.map(extract_date).transpose()?;
+        let ids = extract_items(ids, "ids", |id| extract_id(id, "an ID", date))?;
         let (runtime, session) = self.get_session()?;
         let future = async move {
             session.lease_reader().await?.get_reader().look_up_ids(owner.map(ClientId), &ids).await

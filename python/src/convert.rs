@@ -3,7 +3,7 @@
 use lanecast_client::ClientError;
 use lanecast_ledger::{AccountId, Currency, Frozen, HoldId, Leg, Operation};
 use lanecast_postings::{Posting, Record, Value};
-use lanecast_protocol::{ClientId, ErrorKind};
+use lanecast_protocol::{BusinessDate, ClientId, ErrorKind};
 use pyo3::exceptions::{PyOverflowError, PyTypeError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyString, PyTuple};
@@ -68,6 +68,21 @@ pub fn extract_bytes<'a>(value: &'a Bound<'_, PyAny>, name: &str) -> PyResult<&'
     Ok(bytes?.as_bytes())
 }
 
+pub fn extract_id(
+    value: &Bound<'_, PyAny>,
+    name: &str,
+    date: Option<BusinessDate>,
+) -> PyResult<Vec<u8>> {
+    let id = extract_bytes(value, name)?;
+    Ok(date.map_or_else(|| id.to_vec(), |date| date.scope_id(id)))
+}
+
+/// Refuses a `datetime`, whose date depends on a time zone.
+pub fn extract_date(value: &Bound<'_, PyAny>) -> PyResult<BusinessDate> {
+    let date = value.str()?.to_str()?.parse();
+    date.map_err(|error| InvalidRequestError::new_err(format!("{error}")))
+}
+
 /// Refuses `bool`, `float` and `Decimal`, even if the value is integral.
 pub fn extract_integer<T: TryFrom<i128>>(value: &Bound<'_, PyAny>, name: &str) -> PyResult<T> {
     let build_range_error = || {
@@ -102,7 +117,9 @@ pub fn extract_posting(object: &Bound<'_, PyAny>) -> PyResult<Posting> {
     let id = id.ok_or_else(|| build_type_error(object, "a posting", "Posting"))?;
     let operation = extract_operation(&object.getattr(intern!(py, "operation"))?)?;
     let memo = object.getattr(intern!(py, "memo"))?;
-    let id = extract_bytes(&id, "transaction_id")?.to_vec();
+    let date = object.getattr_opt(intern!(py, "transaction_id_date"))?;
+    let date = date.filter(|date| !date.is_none()).map(|date| extract_date(&date)).transpose()?;
+    let id = extract_id(&id, "transaction_id", date)?;
     Posting::new(id, &operation, extract_bytes(&memo, "memo")?)
         .map_err(|error| InvalidRequestError::new_err(error.message))
 }
@@ -202,8 +219,7 @@ fn extract_hold_operation(object: &Bound<'_, PyAny>, name: &str) -> PyResult<Ope
 
 fn extract_interest_run(object: &Bound<'_, PyAny>) -> PyResult<Operation> {
     let rate_ppb = get_integer!(object, "rate_ppb");
-    let business_date = (object.getattr("business_date")?.str()?.to_str()?.parse())
-        .map_err(|error| InvalidRequestError::new_err(format!("{error}")))?;
+    let business_date = extract_date(&object.getattr("business_date")?)?;
     let funding_account = AccountId(get_integer!(object, "funding_account"));
     let debit_rate = object.getattr_opt("debit_rate_ppb")?.filter(|value| !value.is_none());
     let debit_rate = debit_rate.map(|value| extract_integer(&value, "debit_rate_ppb"));

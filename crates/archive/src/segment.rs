@@ -196,8 +196,12 @@ fn has_policy_fields(id_expiry: &IdExpiry) -> bool {
 
 fn read_policy(input: &mut Bytes) -> Result<(ClientId, IdPolicy), FormatError> {
     let client_id = ClientId(input.try_get_u32_le()?);
-    check_field("policy", input.try_get_u8()?.into(), IdPolicy::UuidV7 as u64)?;
-    Ok((client_id, IdPolicy::UuidV7))
+    let index = input.try_get_u8()?;
+    let policy = IdPolicy::ALL.get(usize::from(index));
+    Ok((
+        client_id,
+        *policy.ok_or_else(|| FormatError::InvalidField(format!("unknown policy={index}")))?,
+    ))
 }
 
 fn read_contents(

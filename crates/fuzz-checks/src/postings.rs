@@ -53,5 +53,6 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
     }
     let spreadsheet =
         "\u{feff}Title\r\nTransaction ID;Debit;Credit;Amount;Memo\r\na;1;2;3; \"b\"\r\n";
-    vec![lines.into(), write_csv(&postings), spreadsheet.into()]
+    let dated = "transaction_id,transaction_id_date,debit,credit,amount\na,2026-03-31,1,2,3\n";
+    vec![lines.into(), dated.into(), write_csv(&postings), spreadsheet.into()]
 }

@@ -45,7 +45,7 @@ impl AnswerQueue {
         let mut checksum = initial_checksum.unwrap_or_default();
         let statuses = self.statuses.drain(..self.statuses.len().min(ANSWER_COUNT_MAX));
         let statuses = statuses.map(|status| status.read_value());
-        let statuses = statuses.inspect(|&status| checksum.add_status(status)).collect();
+        let statuses: Vec<_> = statuses.inspect(|&status| checksum.add_status(status)).collect();
         // A result never overtakes its status.
         let result_count_max = if self.has_statuses() { 0 } else { ANSWER_COUNT_MAX };
         let results = self.results.drain(..self.results.len().min(result_count_max));
@@ -54,7 +54,9 @@ impl AnswerQueue {
         if initial_checksum.is_some() {
             Response::CheckedAnswers { statuses, results, checksum }
         } else {
-            Response::Answers { statuses, results }
+            let statuses =
+                statuses.into_iter().map(|(tag, status)| (tag, status.to_wire_version_2()));
+            Response::Answers { statuses: statuses.collect(), results }
         }
     }
 }

@@ -16,6 +16,12 @@ pub(crate) struct Integer64(String);
 #[schema(format = DateTime)]
 pub(crate) struct Time(String);
 
+/// The business date that scopes a transaction ID: the same ID with another date is another transaction.
+/// Only a client with the ID policy `business-date` sends it, with each ID. Keep it across retries.
+#[derive(ToSchema)]
+#[schema(format = Date)]
+pub(crate) struct Date(String);
+
 /// An unsigned 64-bit integer: a string of decimal digits, or a JSON integer of at most 2^53 - 1.
 /// Answers always have the string.
 #[derive(ToSchema)]
@@ -136,6 +142,7 @@ pub(crate) struct Posting {
     /// 1 to 64 bytes, unique among the submitter's transactions. Store it before submitting.
     transaction_id: String,
     transaction_id_encoding: Option<Encoding>,
+    transaction_id_date: Option<Date>,
     #[serde(flatten)]
     operation: Operation,
     memo: Option<String>,
@@ -162,6 +169,7 @@ enum SubmitStatus {
 pub(crate) struct Outcome {
     transaction_id: String,
     transaction_id_encoding: Option<Encoding>,
+    transaction_id_date: Option<Date>,
     status: SubmitStatus,
     position: Option<Integer64>,
     /// `posted`, or the reason why the ledger refused the transaction. Null if it is not yet known.
@@ -178,7 +186,7 @@ pub(crate) struct BatchOutcomes {
     outcomes: Vec<Outcome>,
 }
 
-/// The position of `final` is permanent, and so is `expired`, which an old UUIDv7 can become. With
+/// The position of `final` is permanent, and so is `expired`, which an old dated ID or UUIDv7 can become. With
 /// `not_seen`, the ID is at no position below `as_of`, but an attempt in transit may still be ordered.
 #[derive(ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -194,6 +202,7 @@ enum LookUpStatus {
 pub(crate) struct LookUpAnswer {
     transaction_id: String,
     transaction_id_encoding: Option<Encoding>,
+    transaction_id_date: Option<Date>,
     status: LookUpStatus,
     position: Option<Integer64>,
     result: Option<String>,
@@ -277,6 +286,7 @@ struct StatementEntry {
     hold_amount: Option<Integer64>,
     /// With `freeze_changed`.
     frozen: Option<Frozen>,
+    transaction_id_date: Option<Date>,
 }
 
 /// All entries from `start_position` and below `end_position`.
@@ -308,6 +318,7 @@ pub(crate) struct OrderedTransaction {
     client_id: u32,
     transaction_id: String,
     transaction_id_encoding: Option<Encoding>,
+    transaction_id_date: Option<Date>,
     result: String,
     #[serde(flatten)]
     payload: Payload,

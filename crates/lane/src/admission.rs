@@ -106,6 +106,11 @@ impl Admission {
         self.pending.prefetch_bucket(key);
     }
 
+    #[inline]
+    pub fn is_pending(&self, key: IdKey) -> bool {
+        self.pending.find_id(key).is_some()
+    }
+
     /// Decides on a transaction that the lookup `lookup_sequence` did not find in the index. With `None`,
     /// only a pending ID is not refused.
     #[inline]

@@ -7,12 +7,17 @@
 //! - A leader admits no ID that has expired by the horizons and policies in its log, committed or not. Its
 //!   log holds all committed ones, unless a later term has committed one; then its new entries never commit.
 //! - That check runs when a lookup has been answered, so it covers each drop that the lookup saw.
+//!
+//! A client's IDs have dates from the entry that states its policy `business-date`, and none before it. A
+//! retry across that entry is not ordered again:
+//! - A dated ID is also looked up without its date, which selects the same lane.
+//! - A new ID without a date is refused, because it may be in the order under any date.
 
 use std::collections::BTreeSet;
 
 use lanecast_protocol::{
-    ClientId, ErrorKind, IdExpiry, IdPolicies, Input, LaneMessage, Outbox, Refusal, Request,
-    Response, SessionId, Transaction,
+    ClientId, CommitTime, ErrorKind, IdExpiry, IdPolicies, IdPolicy, Input, LaneMessage, Outbox,
+    Refusal, Request, Response, SessionId, Transaction,
 };
 
 use crate::consensus::Log;
@@ -78,6 +83,29 @@ pub fn find_expiry_refusal(
     leader?.logged.is_expired(transaction).then_some(Refusal::Unavailable)
 }
 
+/// Returns why a leader with `log` refuses `transaction` at the commit time `time`, if its ID is new. As for
+/// expiry, the refusal is transient while the policy's entry may yet be overwritten.
+#[inline]
+pub fn find_date_refusal(
+    transaction: Transaction<'_>,
+    time: Option<CommitTime>,
+    log: &Log,
+    leader: &LeaderExpiry,
+) -> Option<Refusal> {
+    let has_policy = |expiry: &IdExpiry| {
+        expiry.policies.has_policy(transaction.client_id, IdPolicy::BusinessDate)
+    };
+    let date = transaction.get_id_date();
+    if !has_policy(&leader.logged) {
+        return date.map(|_| Refusal::DateNotAllowed);
+    }
+    if !has_policy(&log.get_totals().id_expiry) {
+        return Some(Refusal::Unavailable);
+    }
+    let Some(date) = date else { return Some(Refusal::DateRequired) };
+    date.is_too_far_after(time?).then_some(Refusal::DateTooFar)
+}
+
 /// Returns the union of what the members of `lanes` have committed.
 pub fn merge_committed_expiries(lanes: &[Lane]) -> IdExpiry {
     let mut expiry = IdExpiry::default();
@@ -138,8 +166,15 @@ impl OperatorSessions {
 
 /// Returns the response to [`Request::UpdateIdExpiry`].
 fn update_lanes(lanes: &mut [Lane], changes: &IdExpiry) -> Response {
+    if changes.policies.has_policy(ClientId::OPERATOR, IdPolicy::BusinessDate) {
+        let message = "the operator's own IDs cannot have the policy business-date".to_owned();
+        return Response::Error { kind: ErrorKind::Invalid, message };
+    }
     if !lanes.iter_mut().all(|lane| lane.request_expiry(changes)) {
-        let message = format!("at most {} clients may have an ID policy", IdPolicies::COUNT_MAX);
+        let message = format!(
+            "at most {} clients may have an ID policy; one with two counts twice",
+            IdPolicies::COUNT_MAX
+        );
         return Response::Error { kind: ErrorKind::Invalid, message };
     }
     let list_state =

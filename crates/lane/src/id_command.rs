@@ -2,11 +2,12 @@
 
 use lanecast_protocol::{
     Batch, ForwardChecksum, IdGap, IdHasher, IdKey, IdLookup, IdPolicies, IdRecord, IdTime, LaneId,
-    LogIndex, NodeId, PayloadHash, Position, StoredBatch,
+    LogIndex, NodeId, Position, StoredBatch,
 };
 
 use crate::Completion;
 use crate::id_query::ClientLookup;
+use crate::searched_ids::SearchedIds;
 
 /// The IDs whose positions are fixed.
 pub trait IdStore {
@@ -89,16 +90,10 @@ pub struct AdmissionLookup {
     pub checksum: ForwardChecksum,
 }
 
-/// Each vector has one element per transaction of the request.
 #[derive(Debug)]
 pub struct AdmissionLookupReply {
     pub request: AdmissionLookup,
-    pub hashes: Vec<(IdKey, PayloadHash)>,
-    pub records: Vec<Option<IdRecord>>,
-}
-
-fn iterate_hashes(hasher: &IdHasher, batch: &Batch) -> impl Iterator<Item = (IdKey, PayloadHash)> {
-    batch.iter().map(|transaction| hasher.hash_transaction(transaction))
+    pub ids: SearchedIds,
 }
 
 /// Executes `commands` and returns one completion for each.
@@ -158,18 +153,15 @@ fn answer_lookups<S: IdStore>(
     let key_count = requests.iter().map(|request| request.lanes.len()).sum();
     let (mut keys, mut replies) = (Vec::with_capacity(key_count), Vec::new());
     for request in requests {
-        let mut hashes = Vec::with_capacity(request.lanes.len());
-        hashes.extend(iterate_hashes(hasher, &request.batch));
-        keys.extend(
-            request.lanes.iter().zip(&hashes).map(|(&lane, &hash)| IdLookup::new(lane, hash)),
-        );
-        replies.push(AdmissionLookupReply { request, hashes, records: Vec::new() });
+        let ids =
+            SearchedIds::new(&request.batch, request.lanes.iter().copied(), hasher, &mut keys);
+        replies.push(AdmissionLookupReply { request, ids });
     }
-    let mut records = Vec::with_capacity(key_count);
+    let mut records = Vec::with_capacity(keys.len());
     store.look_up(&keys, &mut records)?;
     let mut records = records.into_iter();
-    Ok(replies.into_iter().map(move |reply| AdmissionLookupReply {
-        records: records.by_ref().take(reply.hashes.len()).collect(),
-        ..reply
+    Ok(replies.into_iter().map(move |mut reply| {
+        reply.ids.take_records(&mut records);
+        reply
     }))
 }

@@ -11,14 +11,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use lanecast_protocol::{
-    Endpoint, GatewayMessage, IdHasher, IdLookup, IdQuery, IdQueryReply, IdQueryResult, IdRecord,
-    LOOKUP_ID_COUNT_MAX, LaneId, LogIndex, Outbox, ReadConfirmation, Refusal, Term, Timestamp,
-    TokenBucket,
+    Endpoint, GatewayMessage, IdHasher, IdQuery, IdQueryReply, IdQueryResult, LOOKUP_ID_COUNT_MAX,
+    LaneId, LogIndex, Outbox, ReadConfirmation, Refusal, Term, Timestamp, TokenBucket,
 };
 
 use crate::consensus::Member;
 use crate::host_context::HostContext;
 use crate::lane::Lane;
+use crate::searched_ids::SearchedIds;
 use crate::{Effects, IdCommand, IdStore};
 
 /// The most IDs that wait for the ID index. Further queries are refused.
@@ -36,14 +36,13 @@ pub struct ClientLookup {
     query: IdQuery,
     /// The number of lookups that the host had issued before this one.
     sequence: u64,
-    /// One element each per ID, once executed.
-    keys: Vec<IdLookup>,
-    records: Vec<Option<IdRecord>>,
+    /// Empty until it is executed.
+    ids: SearchedIds,
 }
 
 impl ClientLookup {
     pub(crate) fn new(gateway: Endpoint, query: IdQuery) -> ClientLookup {
-        ClientLookup { gateway, query, sequence: 0, keys: Vec::new(), records: Vec::new() }
+        ClientLookup { gateway, query, sequence: 0, ids: SearchedIds::default() }
     }
 
     pub(crate) fn get_lane(&self) -> LaneId {
@@ -56,25 +55,31 @@ impl ClientLookup {
         store: &mut S,
     ) -> Result<ClientLookup, S::Error> {
         let IdQuery { lane, batch, .. } = &self.query;
-        self.keys.extend(
-            batch
-                .iter()
-                .map(|transaction| IdLookup::new(*lane, hasher.hash_transaction(transaction))),
-        );
-        store.look_up(&self.keys, &mut self.records)?;
+        let (mut keys, mut records) = (Vec::new(), Vec::new());
+        self.ids = SearchedIds::new(batch, std::iter::repeat(*lane), hasher, &mut keys);
+        store.look_up(&keys, &mut records)?;
+        self.ids.take_records(&mut records.into_iter());
         Ok(self)
     }
 
     fn list_query_results(&self, lane: &mut Lane) -> Vec<IdQueryResult> {
-        let ids = self.query.batch.iter().zip(&self.keys).zip(&self.records);
-        ids.map(|((transaction, &IdLookup { key, .. }), record)| {
+        let ids = self.query.batch.iter().zip(&self.ids.records).enumerate();
+        ids.map(|(index, (transaction, record))| {
             if !lane.get_member().has_enough_voters() {
                 return IdQueryResult::Unavailable;
             }
+            let needs_date =
+                lane.find_date_refusal(transaction, None) == Some(Refusal::DateRequired);
             match (record, lane.find_expiry_refusal(transaction), lane.get_admission()) {
                 (Some(record), ..) => IdQueryResult::Final(record.get_position()),
                 (None, Some(Refusal::TooOld), _) => IdQueryResult::Expired,
-                (None, None, Some(admission)) => admission.find_id(self.sequence, key),
+                (None, None, Some(admission)) => {
+                    let (key, _) = self.ids.select_hashes(index, admission);
+                    match admission.find_id(self.sequence, key) {
+                        IdQueryResult::Absent if needs_date => IdQueryResult::AbsentWithoutDate,
+                        query_result => query_result,
+                    }
+                }
                 (None, Some(_), _) | (None, None, None) => IdQueryResult::Unavailable,
             }
         })
@@ -181,8 +186,10 @@ impl IdQueries {
         let Some(lane) = lane else { return lookup.send_unconfirmed(Vec::new(), outbox) };
         let (query_results, member) = (lookup.list_query_results(lane), lane.get_member());
         let replies = self.unconfirmed.entry(lookup.get_lane()).or_default();
-        let needs_confirmation =
-            query_results.is_empty() || query_results.contains(&IdQueryResult::Absent);
+        let needs_confirmation = query_results.is_empty()
+            || query_results.iter().any(|query_result| {
+                matches!(query_result, IdQueryResult::Absent | IdQueryResult::AbsentWithoutDate)
+            });
         if !needs_confirmation || !member.is_leader() || replies.len() >= UNCONFIRMED_COUNT_MAX {
             return lookup.send_unconfirmed(query_results, outbox);
         }

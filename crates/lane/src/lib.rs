@@ -38,6 +38,7 @@ mod recovery;
 mod region_delays;
 mod replication_monitor;
 mod retention;
+mod searched_ids;
 mod stutter_monitor;
 mod tick_schedule;
 mod transfer_command;

@@ -238,11 +238,11 @@ fn admit_ids(
         for completion in completions {
             let Completion::AdmissionLookup(reply) = completion else { continue };
             let AdmissionLookup { sequence, request_id, .. } = reply.request;
-            if let [record] = reply.records[..] {
+            if let [record] = reply.ids.records[..] {
                 assert_eq!(record.map(|record| record.get_position()), Some(Position(request_id)));
                 continue;
             }
-            assert!(reply.records.iter().all(Option::is_none), "batch {sequence} is not new");
+            assert!(reply.ids.records.iter().all(Option::is_none), "batch {sequence} is not new");
             answered_end.store(sequence + 1, Relaxed);
             let due_s = batches_per_s.map_or(0.0, |rate| (sequence - first_batch) as f64 / rate);
             total.latencies_us += ((now_s - due_s) * 1e6) as u64;

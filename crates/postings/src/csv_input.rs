@@ -134,7 +134,10 @@ impl Header {
     /// Removes all columns but those of the ID.
     pub fn retain_id_columns(&mut self) {
         self.columns.retain(|column| {
-            matches!(column.field, Field::TransactionId | Field::TransactionIdEncoding)
+            matches!(
+                column.field,
+                Field::TransactionId | Field::TransactionIdEncoding | Field::TransactionIdDate
+            )
         });
         self.unknown_names.clear();
     }
@@ -251,7 +254,9 @@ impl Header {
             }
             // No valid value is the prefix of another.
             Field::Operation | Field::Legs | Field::Currency | Field::Frozen => true,
-            Field::BusinessDate if text.rsplit('-').next().is_some_and(|day| day.len() == 2) => {
+            Field::BusinessDate | Field::TransactionIdDate
+                if text.rsplit('-').next().is_some_and(|day| day.len() == 2) =>
+            {
                 true
             }
             Field::TransactionIdEncoding | Field::MemoEncoding | Field::ReasonEncoding

@@ -44,6 +44,7 @@ pub const TRANSACTION_COLUMNS: &[&str] = &[
     "frozen",
     "reason",
     "reason_encoding",
+    "transaction_id_date",
 ];
 
 pub struct CsvWriter<W: Write> {

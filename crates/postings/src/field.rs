@@ -52,6 +52,7 @@ define_fields! {
     Frozen = "frozen",
     Reason = "reason",
     ReasonEncoding = "reason_encoding",
+    TransactionIdDate = "transaction_id_date",
 }
 
 impl Field {

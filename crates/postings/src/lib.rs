@@ -41,5 +41,5 @@ pub use posting::{InvalidPosting, Posting, parse_id};
 pub use record::{IntegerStyle, JsonRecord, Record, Value};
 pub use row_reader::{InputError, ReadOptions, Row, RowReader};
 pub use schedule::{Decision, Schedule};
-pub use text::{QuotedBytes, escape_message, write_json_line};
+pub use text::{QuotedBytes, QuotedId, escape_message, write_json_line};
 pub use text_decoder::TextDecoder;

@@ -5,13 +5,13 @@ use std::str::FromStr;
 
 use lanecast_ledger::{AccountId, Currency, Frozen, HoldId, Leg, Operation};
 use lanecast_protocol::limits::TRANSACTION_ID_BYTES_MAX;
-use lanecast_protocol::{ClientId, Refusal, RuleVersion};
+use lanecast_protocol::{BusinessDate, ClientId, Refusal, RuleVersion};
 use serde_json::value::RawValue;
 
-use crate::MajorUnits;
 use crate::field::Field;
 use crate::json_input::{describe_json_error, read_json_fields};
 use crate::text::quote_excerpt;
+use crate::{MajorUnits, ReadOptions};
 
 pub(crate) const OPERATION_NAMES: [&str; 16] = [
     "transfer",
@@ -64,7 +64,8 @@ impl Posting {
         let Err(refusal) = Refusal::check_sizes(&id, &payload) else {
             return Ok(Posting { id, payload });
         };
-        let message = format!("{refusal} (id_bytes={}, payload_bytes={})", id.len(), payload.len());
+        let (id_bytes, payload_bytes) = (count_id_bytes(&id), payload.len());
+        let message = format!("{refusal} (id_bytes={id_bytes}, payload_bytes={payload_bytes})");
         let field = if refusal == Refusal::InvalidId { Field::TransactionId } else { Field::Memo };
         Err(field.build_error(message).with_id(id))
     }
@@ -73,13 +74,25 @@ impl Posting {
 impl InvalidPosting {
     /// Leaves out an oversized `id`, so that an error's size does not depend on the input.
     fn with_id(self, id: Vec<u8>) -> InvalidPosting {
-        InvalidPosting { id: (id.len() <= TRANSACTION_ID_BYTES_MAX).then_some(id), ..self }
+        InvalidPosting {
+            id: (count_id_bytes(&id) <= TRANSACTION_ID_BYTES_MAX).then_some(id),
+            ..self
+        }
     }
 }
 
-/// Returns the ID for the fields `transaction_id` and `transaction_id_encoding`, and checks its size.
-pub fn parse_id(text: &str, encoding: Option<&str>) -> Result<Vec<u8>, InvalidPosting> {
-    let mut fields = Fields::default();
+fn count_id_bytes(id: &[u8]) -> usize {
+    BusinessDate::split_id(id).1.len()
+}
+
+/// Returns the ID for the fields `transaction_id`, `transaction_id_encoding` and `transaction_id_date`, and
+/// checks its size.
+pub fn parse_id(
+    text: &str,
+    encoding: Option<&str>,
+    date: Option<BusinessDate>,
+) -> Result<Vec<u8>, InvalidPosting> {
+    let mut fields = Fields { default_id_date: date, ..Fields::default() };
     fields.set_text(Field::TransactionId, text.into());
     fields.texts[Field::TransactionIdEncoding as usize] = encoding.map(Cow::Borrowed);
     fields.into_id()
@@ -94,11 +107,14 @@ pub(crate) struct Fields<'a> {
     /// Whether an operation of rule version 1 ignores the fields of version 2, as it does unknown ones.
     pub ignores_unknown_fields: bool,
     major_units: Option<MajorUnits>,
+    /// The date of the ID, if the field `transaction_id_date` is absent.
+    default_id_date: Option<BusinessDate>,
 }
 
 impl<'a> Fields<'a> {
-    pub fn with_units(major_units: Option<MajorUnits>) -> Fields<'a> {
-        Fields { major_units, ..Fields::default() }
+    pub fn with_options(options: &ReadOptions) -> Fields<'a> {
+        let ReadOptions { major_units, default_id_date, .. } = *options;
+        Fields { major_units, default_id_date, ..Fields::default() }
     }
 
     pub fn set_text(&mut self, field: Field, text: Cow<'a, str>) {
@@ -126,13 +142,31 @@ impl<'a> Fields<'a> {
     pub fn into_id(mut self) -> Result<Vec<u8>, InvalidPosting> {
         let id = self.take_id()?;
         let Err(refusal) = Refusal::check_sizes(&id, &[]) else { return Ok(id) };
-        let message = format!("{refusal} (id_bytes={})", id.len());
+        let message = format!("{refusal} (id_bytes={})", count_id_bytes(&id));
         Err(Field::TransactionId.build_error(message).with_id(id))
     }
 
     fn take_id(&mut self) -> Result<Vec<u8>, InvalidPosting> {
         let text = self.take_text(Field::TransactionId)?;
-        Ok(self.decode_bytes(Field::TransactionId, text, Field::TransactionIdEncoding)?.into())
+        let id = self.decode_bytes(Field::TransactionId, text, Field::TransactionIdEncoding)?;
+        let date = match self.texts[Field::TransactionIdDate as usize] {
+            Some(_) => Some(self.take_date(Field::TransactionIdDate)?),
+            None => self.default_id_date,
+        };
+        Ok(match date {
+            Some(date) => date.scope_id(&id),
+            None => id.into(),
+        })
+    }
+
+    fn take_date(&mut self, field: Field) -> Result<BusinessDate, InvalidPosting> {
+        let text = self.take_text(field)?;
+        text.parse().map_err(|_| {
+            let text = quote_excerpt(&text);
+            field.build_error(format!(
+                "{field} {text} is not YYYY-MM-DD from 1970-01-01 to 2149-06-06"
+            ))
+        })
     }
 
     fn take_operation(&mut self) -> Result<Operation, InvalidPosting> {
@@ -261,13 +295,7 @@ impl<'a> Fields<'a> {
     }
 
     fn take_interest_run(&mut self) -> Result<Operation, InvalidPosting> {
-        let date = self.take_text(Field::BusinessDate)?;
-        let business_date = date.parse().map_err(|_| {
-            let date = quote_excerpt(&date);
-            Field::BusinessDate.build_error(format!(
-                "business_date {date} is not YYYY-MM-DD from 1970-01-01 to 2149-06-06"
-            ))
-        })?;
+        let business_date = self.take_date(Field::BusinessDate)?;
         let rate_ppb = self.take_integer(Field::RatePpb)?;
         let funding_account = AccountId(self.take_integer(Field::FundingAccount)?);
         let has_debit_rate = self.texts[Field::DebitRatePpb as usize].is_some();
@@ -365,7 +393,7 @@ impl<'a> Fields<'a> {
         let Fields { requires_safe_numbers, major_units, .. } = *self;
         let parse_leg = |object: &RawValue| {
             let mut fields = Fields { requires_safe_numbers, major_units, ..Fields::default() };
-            read_json_fields(object.get(), &crate::ReadOptions::default(), &mut fields)?;
+            read_json_fields(object.get(), &ReadOptions::default(), &mut fields)?;
             let leg = fields.take_leg()?;
             fields.require_all_used("a leg").map(|()| leg)
         };

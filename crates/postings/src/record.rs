@@ -103,14 +103,24 @@ impl<'a> Record<'a> {
         position: Option<Position>,
         result: Option<ResultCode>,
     ) -> Self {
-        let mut values = Vec::with_capacity(8);
-        values.extend([
-            ("transaction_id", id.map(Value::Bytes).into()),
+        let mut record = Record(Vec::with_capacity(8));
+        match id {
+            Some(id) => record.push_id(id),
+            None => record.0.push(("transaction_id", Value::Null)),
+        }
+        record.0.extend([
             ("status", Value::Name(status)),
             ("position", position.into()),
             ("result", result.into()),
         ]);
-        Record(values)
+        record
+    }
+
+    /// Appends `transaction_id`, and `transaction_id_date` if `id` has a date.
+    pub fn push_id(&mut self, id: &'a [u8]) {
+        let (date, id) = BusinessDate::split_id(id);
+        self.0.push(("transaction_id", Value::Bytes(id)));
+        self.0.extend(date.map(|date| ("transaction_id_date", Value::Date(date))));
     }
 
     /// `position`, `client_id`, `transaction_id`, `result`, `operation`, the operation's fields,
@@ -122,13 +132,13 @@ impl<'a> Record<'a> {
         result: ResultCode,
         time: Option<CommitTime>,
     ) -> Self {
-        let mut record = Record(Vec::with_capacity(11));
+        let mut record = Record(Vec::with_capacity(12));
         record.0.extend([
             ("position", position.into()),
             ("client_id", Value::Integer32(transaction.client_id.0.into())),
-            ("transaction_id", Value::Bytes(transaction.id)),
-            ("result", result.into()),
         ]);
+        record.push_id(transaction.id);
+        record.0.push(("result", result.into()));
         match Operation::decode(transaction.payload) {
             Ok((operation, memo)) => {
                 let fields = &transaction.payload[..transaction.payload.len() - memo.len()];
@@ -160,7 +170,7 @@ impl<'a> Record<'a> {
     }
 
     /// `position`, `time`, `kind`, `amount`, `balance`, `counterparty`, `overdraft_limit`, `client_id`,
-    /// `transaction_id`, `hold`, `hold_amount` and `frozen`.
+    /// `transaction_id`, `hold`, `hold_amount`, `frozen`, and `transaction_id_date` if the ID has a date.
     pub fn from_statement_entry(entry: &'a StatementEntry) -> Self {
         let [mut overdraft_limit, mut hold_amount, mut frozen] = [const { Value::Null }; 3];
         match entry.change {
@@ -172,7 +182,8 @@ impl<'a> Record<'a> {
             Change::FreezeChanged { frozen: value } => frozen = Value::Name(value.get_name()),
             _ => {}
         }
-        Record(vec![
+        let (id_date, id) = BusinessDate::split_id(&entry.transaction_id);
+        let mut record = Record(vec![
             ("position", entry.position.into()),
             ("time", entry.time.into()),
             ("kind", Value::Name(entry.change.get_name())),
@@ -181,11 +192,13 @@ impl<'a> Record<'a> {
             ("counterparty", entry.change.get_counterparty().map(|account| account.0).into()),
             ("overdraft_limit", overdraft_limit),
             ("client_id", Value::Integer32(entry.client_id.0.into())),
-            ("transaction_id", Value::Bytes(&entry.transaction_id)),
+            ("transaction_id", Value::Bytes(id)),
             ("hold", entry.change.get_hold().map(|hold| hold.0).into()),
             ("hold_amount", hold_amount),
             ("frozen", frozen),
-        ])
+        ]);
+        record.0.extend(id_date.map(|date| ("transaction_id_date", Value::Date(date))));
+        record
     }
 
     /// Appends the name and the fields of `operation`, whose binary form is `bytes`.

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::io::{self, BufReader, Read};
 
 use encoding_rs::{Encoding, UTF_8};
-use lanecast_protocol::ClientId;
+use lanecast_protocol::{BusinessDate, ClientId};
 
 use crate::csv_cells::Cells;
 use crate::csv_input::{Header, SEPARATORS, is_header, resembles_posting};
@@ -32,6 +32,8 @@ pub struct ReadOptions {
     pub trusts_last_row: bool,
     /// The client whose rows of an export are valid.
     pub client_id: Option<ClientId>,
+    /// The date of the IDs whose rows have no `transaction_id_date`.
+    pub default_id_date: Option<BusinessDate>,
 }
 
 impl ReadOptions {
@@ -236,7 +238,7 @@ impl<R: Read, T> RowReader<R, T> {
         self.cells.start_row(&line.text, separator).expect("this separator has split the line");
         let mut header = self.parse_header(line, separator)?;
         for title in std::mem::take(&mut self.unread_lines) {
-            let mut fields = Fields::with_units(self.options.major_units);
+            let mut fields = Fields::with_options(&self.options);
             let is_posting = self.cells.start_row(&title.text, separator).is_ok()
                 && header.read_fields(&self.cells, false, &self.options, &mut fields).is_ok()
                 && fields.into_posting().is_ok();
@@ -303,7 +305,7 @@ impl<R: Read, T> RowReader<R, T> {
         if let Some(error) = line.error {
             return Err(error.to_string().into());
         }
-        let mut fields = Fields::with_units(self.options.major_units);
+        let mut fields = Fields::with_options(&self.options);
         match read_json_fields(&line.text, &self.options, &mut fields) {
             Ok(()) => (self.convert_fields)(fields),
             Err(error) => Err(fields.attach_id(error)),
@@ -353,7 +355,7 @@ impl<R: Read, T> RowReader<R, T> {
     fn convert_cells(&mut self, has_line_break: bool) -> Result<T, InvalidPosting> {
         let header = self.header.as_mut().expect("the input is CSV");
         let may_be_truncated = !(has_line_break || self.options.trusts_last_row);
-        let mut fields = Fields::with_units(self.options.major_units);
+        let mut fields = Fields::with_options(&self.options);
         match header.read_fields(&self.cells, may_be_truncated, &self.options, &mut fields) {
             Ok(()) => (self.convert_fields)(fields),
             Err(error) => Err(fields.attach_id(error)),

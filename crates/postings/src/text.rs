@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use std::fmt;
 use std::io::{self, Write};
 
+use lanecast_protocol::BusinessDate;
 use serde::Serialize;
 
 /// Displays UTF-8 as a quoted and escaped string, and other bytes as `0x` and hex digits.
@@ -16,6 +17,17 @@ impl fmt::Display for QuotedBytes<'_> {
             Ok(text) => write!(formatter, "{text:?}"),
             Err(_) => write!(formatter, "0x{}", hex::encode(self.0)),
         }
+    }
+}
+
+/// Displays a transaction ID as [`QuotedBytes`], and then its date if it has one.
+pub struct QuotedId<'a>(pub &'a [u8]);
+
+impl fmt::Display for QuotedId<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (date, id) = BusinessDate::split_id(self.0);
+        QuotedBytes(id).fmt(formatter)?;
+        date.map_or(Ok(()), |date| write!(formatter, " of {date}"))
     }
 }
 

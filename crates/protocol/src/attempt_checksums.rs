@@ -168,5 +168,8 @@ fn get_refusal_index(refusal: Refusal) -> u64 {
         Refusal::DiskFull => 6,
         Refusal::Stalled => 7,
         Refusal::RateLimited { .. } => 8,
+        Refusal::DateRequired => 9,
+        Refusal::DateNotAllowed => 10,
+        Refusal::DateTooFar => 11,
     }
 }

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{PAYLOAD_BYTES_MAX, TRANSACTION_ID_BYTES_MAX};
 use crate::{
-    AnswerChecksum, Batch, CommitTime, EntryId, Epoch, IdStatus, IdTime, Message, Position,
-    ProcessStatus, ResultCode, RoleStatus, Round, SnapshotManifest, SubmitChecksum, Timestamp,
+    AnswerChecksum, Batch, BusinessDate, CommitTime, EntryId, Epoch, IdStatus, IdTime, Message,
+    Position, ProcessStatus, ResultCode, RoleStatus, Round, SnapshotManifest, SubmitChecksum,
+    Timestamp,
 };
 
 /// A client's own label for one attempt to submit one transaction, echoed in the answers.
@@ -280,12 +281,23 @@ pub enum Refusal {
     Stalled,
     #[error("the client's rate or in-flight limit is reached; retry after {retry_after_ms} ms")]
     RateLimited { retry_after_ms: u16 },
+    #[error("the client has the ID policy business-date, so a new transaction ID needs a date")]
+    DateRequired,
+    #[error("the transaction ID has a date, but the client lacks the ID policy business-date")]
+    DateNotAllowed,
+    #[error(
+        "the date of the transaction ID is more than {} days in the future",
+        BusinessDate::FUTURE_DAY_COUNT_MAX
+    )]
+    DateTooFar,
 }
 
 impl Refusal {
     /// Checks the size limits of a transaction.
     pub fn check_sizes(id: &[u8], payload: &[u8]) -> Result<(), Refusal> {
-        if id.is_empty() || id.len() > TRANSACTION_ID_BYTES_MAX {
+        let (date, id) = BusinessDate::split_id(id);
+        let has_two_dates = date.is_some() && BusinessDate::split_id(id).0.is_some();
+        if id.is_empty() || id.len() > TRANSACTION_ID_BYTES_MAX || has_two_dates {
             return Err(Refusal::InvalidId);
         }
         if payload.len() > PAYLOAD_BYTES_MAX {
@@ -310,8 +322,16 @@ impl Refusal {
             Refusal::InvalidId
             | Refusal::PayloadTooLarge
             | Refusal::Unauthorized
-            | Refusal::TooOld => None,
+            | Refusal::TooOld
+            | Refusal::DateRequired
+            | Refusal::DateNotAllowed
+            | Refusal::DateTooFar => None,
         }
+    }
+
+    /// Returns whether the ID's date, or its absence, is the cause.
+    pub fn is_about_date(self) -> bool {
+        matches!(self, Refusal::DateRequired | Refusal::DateNotAllowed | Refusal::DateTooFar)
     }
 }
 
@@ -324,13 +344,29 @@ impl SubmitStatus {
         }
     }
 
+    /// Returns the status for a client that sends a plain `Submit`, whose release may lack later refusals.
+    pub fn to_wire_version_2(self) -> SubmitStatus {
+        match self {
+            SubmitStatus::Refused(refusal) if refusal.is_about_date() => {
+                SubmitStatus::Refused(Refusal::InvalidId)
+            }
+            status => status,
+        }
+    }
+
     /// Returns the name used in command output and history files.
     pub fn get_name(self) -> &'static str {
         match self {
             SubmitStatus::Ordered(_) => "ordered",
             SubmitStatus::Duplicate(_) => "duplicate",
             SubmitStatus::Conflict(_) => "conflict",
-            SubmitStatus::Refused(Refusal::InvalidId | Refusal::PayloadTooLarge) => "invalid",
+            SubmitStatus::Refused(
+                Refusal::InvalidId
+                | Refusal::PayloadTooLarge
+                | Refusal::DateRequired
+                | Refusal::DateNotAllowed
+                | Refusal::DateTooFar,
+            ) => "invalid",
             SubmitStatus::Refused(Refusal::Unauthorized) => "unauthorized",
             SubmitStatus::Refused(Refusal::TooOld) => "too_old",
             SubmitStatus::Refused(

@@ -157,10 +157,11 @@ impl LaneRouter {
         &self.lanes
     }
 
-    /// Returns the lane that deduplicates and orders `transaction_id`.
+    /// Returns the lane that deduplicates and orders `transaction_id`. It is the same for every date, so that
+    /// one lane sees an ID with and without a date.
     #[inline]
     pub fn select_lane(&self, transaction_id: &[u8]) -> LaneId {
-        let hash = xxh3_64_with_seed(transaction_id, self.seed);
+        let hash = xxh3_64_with_seed(crate::BusinessDate::split_id(transaction_id).1, self.seed);
         self.lanes[((u128::from(hash) * self.lanes.len() as u128) >> 64) as usize]
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Position;
 
-const DAY_MS: u64 = 86_400_000;
+pub(crate) const DAY_MS: u64 = 86_400_000;
 
 /// Milliseconds since the Unix epoch, from 1 to 2<sup>[`CommitTime::BIT_COUNT`]</sup> - 1. Its text
 /// form is RFC 3339 in UTC. `None` orders below every time, and represents a position without one.

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A record is the first transaction of a batch of lane 0 in plain rows, so every reader finds it in
 //!   constant time. It has a position, and is stored, sent and archived like any transaction.
-//! - Its ID is longer than [`TRANSACTION_ID_BYTES_MAX`], which every release has refused from clients.
+//! - Its ID has no date and is longer than [`TRANSACTION_ID_BYTES_MAX`], which every release has refused from clients.
 //! - The revisions in a log are 1, 2, 3 and so on, so no two records in it have one ID.
 
 use serde::{Deserialize, Serialize};
@@ -68,7 +68,9 @@ pub struct UnknownRecord;
 impl Transaction<'_> {
     #[inline]
     pub fn is_control_record(&self) -> bool {
-        self.id.len() == ID_BYTES && self.client_id == ClientId::OPERATOR
+        self.id.len() == ID_BYTES
+            && self.client_id == ClientId::OPERATOR
+            && self.get_id_date().is_none()
     }
 }
 

@@ -1,12 +1,12 @@
 //! Which transaction IDs of a lane have expired: the operator's horizon, and the clients it applies to.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{ClientId, IdTime, Transaction};
+use crate::{BusinessDate, ClientId, IdTime, Transaction};
 
 /// In place of the only field that releases up to 0.3.0 wrote, this announces all fields.
 const EXTENSION_MARKER: IdTime = IdTime(u64::MAX);
@@ -17,15 +17,30 @@ const EXTENSION_MARKER: IdTime = IdTime(u64::MAX);
 pub enum IdPolicy {
     /// An ID that [`IdTime::from_id`] accepts is a UUIDv7. Any other is opaque.
     UuidV7,
+    /// Each new ID has a date from [`BusinessDate::scope_id`].
+    BusinessDate,
 }
 
-/// Policies in the order of their clients. A client has at most one, and never loses it.
+impl IdPolicy {
+    pub const ALL: [IdPolicy; 2] = [IdPolicy::UuidV7, IdPolicy::BusinessDate];
+
+    /// Returns the policy under which `id` has a time, and that time.
+    #[inline]
+    pub fn match_id(id: &[u8]) -> Option<(IdPolicy, IdTime)> {
+        match BusinessDate::split_id(id) {
+            (Some(date), _) => Some((IdPolicy::BusinessDate, date.to_id_time())),
+            (None, _) => Some((IdPolicy::UuidV7, IdTime::from_id(id)?)),
+        }
+    }
+}
+
+/// Policies in the order of their clients. A client may have several, and never loses one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(from = "BTreeMap<ClientId, IdPolicy>")]
+#[serde(from = "BTreeSet<(ClientId, IdPolicy)>")]
 pub struct IdPolicies(Arc<[(ClientId, IdPolicy)]>);
 
-impl From<BTreeMap<ClientId, IdPolicy>> for IdPolicies {
-    fn from(policies: BTreeMap<ClientId, IdPolicy>) -> IdPolicies {
+impl From<BTreeSet<(ClientId, IdPolicy)>> for IdPolicies {
+    fn from(policies: BTreeSet<(ClientId, IdPolicy)>) -> IdPolicies {
         IdPolicies(if policies.is_empty() {
             Arc::default()
         } else {
@@ -36,7 +51,7 @@ impl From<BTreeMap<ClientId, IdPolicy>> for IdPolicies {
 
 impl FromIterator<(ClientId, IdPolicy)> for IdPolicies {
     fn from_iter<I: IntoIterator<Item = (ClientId, IdPolicy)>>(policies: I) -> IdPolicies {
-        BTreeMap::from_iter(policies).into()
+        BTreeSet::from_iter(policies).into()
     }
 }
 
@@ -49,21 +64,19 @@ impl IdPolicies {
     }
 
     #[inline]
-    pub fn find_policy(&self, client_id: ClientId) -> Option<IdPolicy> {
-        let index = self.0.binary_search_by_key(&client_id, |item| item.0).ok()?;
-        Some(self.0[index].1)
+    pub fn has_policy(&self, client_id: ClientId, policy: IdPolicy) -> bool {
+        self.0.binary_search(&(client_id, policy)).is_ok()
     }
 
-    /// Returns the time in the ID of `transaction`, if its client's policy gives it one.
+    /// Returns the time in the ID of `transaction`, if a policy of its client gives it one.
     #[inline]
     pub fn find_id_time(&self, transaction: Transaction<'_>) -> Option<IdTime> {
-        match self.find_policy(transaction.client_id)? {
-            IdPolicy::UuidV7 => IdTime::from_id(transaction.id),
-        }
+        let (policy, time) = IdPolicy::match_id(transaction.id)?;
+        self.has_policy(transaction.client_id, policy).then_some(time)
     }
 
     fn iter_additions(&self, base: &IdPolicies) -> impl Iterator<Item = (ClientId, IdPolicy)> {
-        self.0.iter().copied().filter(|item| base.find_policy(item.0).is_none())
+        self.0.iter().copied().filter(|&(client_id, policy)| !base.has_policy(client_id, policy))
     }
 }
 
@@ -88,8 +101,15 @@ impl IdExpiry {
         self.universal_horizon.max(self.horizon)
     }
 
+    /// A dated ID has also expired if it has without its date: its client may have submitted it so.
     #[inline]
     pub fn is_expired(&self, transaction: Transaction<'_>) -> bool {
+        self.is_below_horizon(transaction)
+            || transaction.strip_id_date().is_some_and(|undated| self.is_below_horizon(undated))
+    }
+
+    #[inline]
+    fn is_below_horizon(&self, transaction: Transaction<'_>) -> bool {
         let is_below = |horizon, find_time: &dyn Fn() -> Option<IdTime>| {
             horizon > IdTime(0) && find_time().is_some_and(|time| time < horizon)
         };
@@ -97,7 +117,7 @@ impl IdExpiry {
             || is_below(self.universal_horizon, &|| IdTime::from_id(transaction.id))
     }
 
-    /// Takes the higher horizons, and the policies of the clients that have none here.
+    /// Takes the higher horizons, and the union of the policies.
     pub fn merge_changes(&mut self, changes: &IdExpiry) {
         self.universal_horizon = self.universal_horizon.max(changes.universal_horizon);
         self.horizon = self.horizon.max(changes.horizon);
@@ -202,6 +222,25 @@ mod tests {
         assert_eq!(ids.map(|id| is_expired(1, &id)), [true, true, true, false]);
         assert_eq!(ids.map(|id| is_expired(2, &id)), [true, false, false, false]);
         assert!(!is_expired(1, b"invoice-1"));
+    }
+
+    #[test]
+    fn dated_id_expires_after_the_end_of_its_date_or_with_its_undated_form() {
+        let (date, next_date) = (BusinessDate(100), BusinessDate(101));
+        let old_uuid = next_date.scope_id(&IdTime(5).build_uuid(0));
+        let ids = [date.scope_id(b"a"), next_date.scope_id(b"a"), old_uuid];
+        let list_expired = |horizon, policies: &[IdPolicy]| {
+            let policies = policies.iter().map(|&policy| (ClientId(1), policy)).collect();
+            let expiry = IdExpiry { horizon: IdTime(horizon), policies, ..IdExpiry::default() };
+            ids.each_ref().map(|id| {
+                expiry.is_expired(Transaction { client_id: ClientId(1), id, payload: b"" })
+            })
+        };
+        let midnight_ms = 101 * 86_400_000;
+        assert_eq!(list_expired(midnight_ms - 1, &[IdPolicy::BusinessDate]), [false; 3]);
+        assert_eq!(list_expired(midnight_ms, &[IdPolicy::BusinessDate]), [true, false, false]);
+        assert_eq!(list_expired(midnight_ms, &IdPolicy::ALL), [true, false, true]);
+        assert_eq!(list_expired(midnight_ms, &[]), [false; 3]);
     }
 
     #[test]

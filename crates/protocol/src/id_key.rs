@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip128::{Hasher128, SipHasher13};
 use twox_hash::XxHash3_64;
 
-use crate::{ClusterId, IdHour, IdPolicies, IdTime, LaneId, Position, RuleVersion, Transaction};
+use crate::{
+    ClusterId, IdHour, IdPolicies, IdPolicy, IdTime, LaneId, Position, RuleVersion, Transaction,
+};
 
 /// The keyed 128-bit hash of a (client, transaction ID) pair. Its bits are uniformly distributed,
 /// and clients cannot predict them.
@@ -15,7 +17,7 @@ pub struct IdKey(pub u128);
 
 /// Tells a retry (`duplicate`) from a reused ID (`conflict`).
 ///
-/// The top bit marks an ID that has the form of a UUIDv7. Its hour then follows, and 43 bits of hash remain, so a
+/// The top bit marks an ID that has a date or the form of a UUIDv7. Its hour then follows, and 43 bits of hash remain, so a
 /// record has the same size for every ID. Other IDs have 63 bits of hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PayloadHash(pub u64);
@@ -35,7 +37,7 @@ impl PayloadHash {
         })
     }
 
-    /// Returns the hour that the ID carries, if it has the form of a UUIDv7.
+    /// Returns the hour that the ID carries, if it has a date or the form of a UUIDv7.
     #[inline]
     pub fn get_id_hour(self) -> Option<IdHour> {
         self.0.checked_sub(Self::EXPIRY_FLAG).map(|bits| IdHour(bits >> Self::HOUR_SHIFT))
@@ -125,7 +127,8 @@ impl IdHasher {
         let key = hasher.finish128().as_u128();
         // For a payload of 234 bytes this takes 23 ns, and the same function of `xxhash-rust` 40.
         let payload_hash = XxHash3_64::oneshot_with_seed(key as u64, transaction.payload);
-        (IdKey(key), PayloadHash::new(payload_hash, IdTime::from_id(transaction.id)))
+        let id_time = IdPolicy::match_id(transaction.id).map(|(_, time)| time);
+        (IdKey(key), PayloadHash::new(payload_hash, id_time))
     }
 
     /// Requires that the transaction's lane has committed `policies`.
@@ -137,8 +140,8 @@ impl IdHasher {
         policies: &IdPolicies,
     ) -> (IdKey, IdRecord) {
         let (key, payload_hash) = self.hash_transaction(transaction);
-        let can_expire = payload_hash.get_id_hour().is_some()
-            && policies.find_policy(transaction.client_id).is_some();
+        let can_expire =
+            payload_hash.get_id_hour().is_some() && policies.find_id_time(transaction).is_some();
         (key, IdRecord::new(position, payload_hash, can_expire))
     }
 }

@@ -81,6 +81,8 @@ pub enum IdQueryResult {
     Absent,
     Expired,
     Unavailable,
+    /// As `Absent`, for an ID without a date whose client's IDs have dates. It may be ordered under one.
+    AbsentWithoutDate,
 }
 
 /// A leader's state when it read its log. It has since committed a newer entry of the same term, so

@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-/// A transaction ID has 1 to `TRANSACTION_ID_BYTES_MAX` bytes.
+/// A transaction ID has 1 to `TRANSACTION_ID_BYTES_MAX` bytes, besides its date.
 pub const TRANSACTION_ID_BYTES_MAX: usize = 64;
 /// The largest transaction payload.
 pub const PAYLOAD_BYTES_MAX: usize = 32 << 10;
 /// What a record of a batch has besides its ID and payload.
 pub const RECORD_HEADER_BYTES: usize = 7;
 /// The largest valid record.
-pub const RECORD_BYTES_MAX: usize =
-    RECORD_HEADER_BYTES + TRANSACTION_ID_BYTES_MAX + PAYLOAD_BYTES_MAX;
+pub const RECORD_BYTES_MAX: usize = RECORD_HEADER_BYTES
+    + crate::BusinessDate::ID_PREFIX_BYTES
+    + TRANSACTION_ID_BYTES_MAX
+    + PAYLOAD_BYTES_MAX;
 /// The credit of a session until its gateway grants another.
 pub const INITIAL_CREDIT_BYTES: u64 = 256 << 10;
 /// How much longer a gateway may be silent while its credit reports congestion.

@@ -57,7 +57,7 @@ pub struct AnswerCounters {
     pub duplicate_count: u64,
     pub conflict_count: u64,
     pub unknown_count: u64,
-    /// One element per variant that has occurred.
+    /// One element per variant that has occurred. Clients of 0.3.0 decode it, so it has only their variants.
     pub refusal_counts: Vec<(Refusal, u64)>,
     /// Per attempt that waited for an entry: from when the gateway forwarded the first of that
     /// entry's attempts, until a summary gave them positions.
@@ -69,7 +69,7 @@ impl AnswerCounters {
         for response in responses {
             let Some((statuses, _)) = response.as_answers() else { continue };
             for (_, status) in statuses {
-                match *status {
+                match status.to_wire_version_2() {
                     SubmitStatus::Ordered(_) => self.ordered_count += 1,
                     SubmitStatus::Duplicate(_) => self.duplicate_count += 1,
                     SubmitStatus::Conflict(_) => self.conflict_count += 1,

@@ -147,6 +147,10 @@ define_rare_states! {
     ExpiredRetry,
     /// A gateway answered `too_old` for an ID that is not.
     ExpiredNewId,
+    /// A dated ID was answered with the position that it has without its date.
+    DatedRetryOfUndatedId,
+    /// A gateway refused an ID because it has no date.
+    DateRequiredStatus,
     /// An expiry horizon committed only after a later term had begun.
     HorizonSurvivedFailover,
 }

@@ -20,6 +20,8 @@ fn sample_passes_and_reaches_common_states() {
         RareState::DiskRead,
         RareState::ClusterRestored,
         RareState::ExpiredRetry,
+        RareState::DatedRetryOfUndatedId,
+        RareState::DateRequiredStatus,
         RareState::RestartFromSnapshot,
         RareState::ForwardedOperations,
     ] {

@@ -34,6 +34,8 @@ struct LookUp {
     /// By request ID, the lane of each unanswered query and the indexes of its IDs.
     queries: BTreeMap<u64, (LaneId, Vec<usize>)>,
     missing_result_count: usize,
+    /// The indexes of the IDs for which a lane has answered [`IdQueryResult::AbsentWithoutDate`].
+    undated_indexes: Vec<usize>,
     answer: Answer,
 }
 
@@ -50,6 +52,13 @@ impl LookUp {
             Answer::Statuses(mut statuses) => {
                 for index in self.queries.into_values().flat_map(|(_, indexes)| indexes) {
                     statuses[index] = merge_statuses(statuses[index], IdStatus::Unavailable);
+                }
+                let is_absent =
+                    |&index: &usize| matches!(statuses[index], IdStatus::NotSeen { .. });
+                if self.undated_indexes.iter().any(is_absent) {
+                    let message = "the client has the ID policy business-date, and an ID is not in \
+                        the order without a date; look it up with its date";
+                    return Response::Error { kind: ErrorKind::Invalid, message: message.into() };
                 }
                 return Response::LookUp(statuses);
             }
@@ -91,7 +100,7 @@ fn convert_query_result(
                 None => IdStatus::Pending,
             }
         }
-        IdQueryResult::Absent => {
+        IdQueryResult::Absent | IdQueryResult::AbsentWithoutDate => {
             as_of.map_or(IdStatus::Unavailable, |as_of| IdStatus::NotSeen { as_of })
         }
         IdQueryResult::Expired => IdStatus::Expired,
@@ -138,6 +147,9 @@ impl Lookups {
         let query_results =
             query_results.iter().copied().chain(std::iter::repeat(IdQueryResult::Unavailable));
         for (index, query_result) in indexes.into_iter().zip(query_results) {
+            if query_result == IdQueryResult::AbsentWithoutDate {
+                lookup.undated_indexes.push(index);
+            }
             let previous = statuses[index];
             statuses[index] =
                 merge_statuses(previous, convert_query_result(query_result, as_of, lane, order));

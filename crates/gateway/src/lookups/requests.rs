@@ -204,6 +204,7 @@ impl Gateway {
             initial_end,
             queries,
             missing_result_count: 0,
+            undated_indexes: Vec::new(),
             answer,
         };
         self.lookups.unfinished.insert(key, lookup);

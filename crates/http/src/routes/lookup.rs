@@ -10,7 +10,7 @@ use axum::http::{StatusCode, Uri};
 use axum::response::Response;
 use lanecast_client::ClientError;
 use lanecast_postings::{IntegerStyle, Record, parse_id};
-use lanecast_protocol::{ClientId, IdStatus};
+use lanecast_protocol::{BusinessDate, ClientId, IdStatus};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
@@ -21,7 +21,7 @@ use crate::body::{
 };
 use crate::error::{ApiError, ErrorBody};
 use crate::quota::Resource;
-use crate::schemas::{Encoding, LookUpAnswer, LookUpAnswers};
+use crate::schemas::{Date, Encoding, LookUpAnswer, LookUpAnswers};
 use crate::state::Caller;
 
 /// The limit on a lookup's first answer. It leaves one attempt to a lookup that has waited for a reader for
@@ -33,6 +33,9 @@ const FIRST_ANSWER_TIMEOUT: Duration = CALL_TIMEOUT.saturating_add(Duration::fro
 #[into_params(parameter_in = Query)]
 struct Parameters {
     transaction_id_encoding: Option<Encoding>,
+    /// The date with which the ID was submitted.
+    #[param(value_type = Option<Date>)]
+    transaction_id_date: Option<BusinessDate>,
     /// The submitter, if not the caller. Only the operator and auditors may name another client.
     client_id: Option<u32>,
 }
@@ -44,6 +47,8 @@ struct LookUp {
     #[schema(max_items = 10000)]
     transaction_ids: Vec<String>,
     transaction_id_encoding: Option<Encoding>,
+    #[schema(value_type = Option<Date>)]
+    transaction_id_date: Option<BusinessDate>,
     /// The submitter, if not the caller. Only the operator and auditors may name another client.
     client_id: Option<u32>,
 }
@@ -61,9 +66,9 @@ pub(super) async fn look_up_transaction(
     id: Result<Path<String>, PathRejection>,
     uri: Uri,
 ) -> Result<Response, ApiError> {
-    let Parameters { transaction_id_encoding, client_id } = parse_query(&uri)?;
+    let Parameters { transaction_id_encoding, transaction_id_date, client_id } = parse_query(&uri)?;
     let id = (id.map_err(|rejection| rejection.body_text()))
-        .and_then(|Path(text)| decode_id(text, transaction_id_encoding))
+        .and_then(|Path(text)| decode_id(text, transaction_id_encoding, transaction_id_date))
         .map_err(|message| ApiError::from_invalid_field("transaction_id", message))?;
     let memory = caller.quota.acquire_permit(Resource::MemoryBytes, ELEMENT_MEMORY_BYTES)?;
     let statuses = fetch_statuses(&caller, client_id, std::slice::from_ref(&id)).await?;
@@ -81,10 +86,11 @@ pub(super) async fn look_up_transactions(
     request: Request,
 ) -> Result<Response, ApiError> {
     let (body, mut memory) = read_json_body(&caller, request).await?;
-    let LookUp { transaction_ids, transaction_id_encoding, client_id } = parse_json(&body)?;
+    let LookUp { transaction_ids, transaction_id_encoding, transaction_id_date, client_id } =
+        parse_json(&body)?;
     memory.add_amount(transaction_ids.len() * ELEMENT_MEMORY_BYTES)?;
     let ids = transaction_ids.into_iter().enumerate().map(|(index, text)| {
-        decode_id(text, transaction_id_encoding).map_err(|message| {
+        decode_id(text, transaction_id_encoding, transaction_id_date).map_err(|message| {
             let error = ApiError::new(StatusCode::BAD_REQUEST, message);
             error.with_location(Some("transaction_ids".to_owned()), Some(index))
         })
@@ -96,8 +102,12 @@ pub(super) async fn look_up_transactions(
     Ok(build_json_response(&BTreeMap::from([("answers", LazyArray(answers))]), memory))
 }
 
-fn decode_id(text: String, encoding: Option<Encoding>) -> Result<Vec<u8>, String> {
-    parse_id(&text, encoding.map(|Encoding::Hex| "hex")).map_err(|invalid| invalid.message)
+fn decode_id(
+    text: String,
+    encoding: Option<Encoding>,
+    date: Option<BusinessDate>,
+) -> Result<Vec<u8>, String> {
+    parse_id(&text, encoding.map(|Encoding::Hex| "hex"), date).map_err(|invalid| invalid.message)
 }
 
 async fn fetch_statuses(

@@ -145,7 +145,11 @@ fn get_status_code(status: SubmitStatus) -> StatusCode {
         SubmitStatus::Conflict(_) => StatusCode::CONFLICT,
         SubmitStatus::Unknown => StatusCode::GATEWAY_TIMEOUT,
         SubmitStatus::Refused(refusal) => match refusal {
-            Refusal::InvalidId | Refusal::PayloadTooLarge => StatusCode::BAD_REQUEST,
+            Refusal::InvalidId
+            | Refusal::PayloadTooLarge
+            | Refusal::DateRequired
+            | Refusal::DateNotAllowed
+            | Refusal::DateTooFar => StatusCode::BAD_REQUEST,
             Refusal::Unauthorized => StatusCode::FORBIDDEN,
             Refusal::TooOld => StatusCode::GONE,
             Refusal::Busy | Refusal::Stalled | Refusal::RateLimited { .. } => {

@@ -38,7 +38,7 @@ impl LaneHost {
             }
             Completion::AdmissionLookup(reply) => {
                 self.request_ticks(now, effects);
-                let count = reply.records.len();
+                let count = reply.ids.records.len();
                 let lookup_time = self.worker_timers.finish_lookup(now);
                 effects.outbox.record_stage(Stage::IdLookup, lookup_time, count);
                 let seal_wait = self.context.ticks.get_next_tick().duration_since(now);

@@ -8,9 +8,9 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    AdmissionChecksum, AdmissionResult, Batch, Endpoint, ForwardChecksum, GatewayMessage, IdKey,
-    IdRecord, LaneId, LaneMessage, NodeId, PayloadHash, RecordChecksum, Refusal, Role, Round,
-    Timestamp, Transaction,
+    AdmissionChecksum, AdmissionResult, Batch, CommitTime, Endpoint, ForwardChecksum,
+    GatewayMessage, IdQueryResult, LaneId, LaneMessage, NodeId, RecordChecksum, Refusal, Role,
+    Round, Timestamp, Transaction,
 };
 
 use super::LaneHost;
@@ -21,6 +21,7 @@ use crate::id_command::{AdmissionLookup, AdmissionLookupReply, IdCommand};
 use crate::lane::Lane;
 use crate::limits::ID_QUEUE_BYTES_MAX;
 use crate::peer_monitor::convert_to_us;
+use crate::searched_ids::SearchedIds;
 use crate::wall_clock::TOLERANCE_MS;
 
 /// A confirmation that takes longer than this has expired.
@@ -126,11 +127,11 @@ impl LaneHost {
     pub(super) fn admit_transactions(
         &mut self,
         now: Timestamp,
-        AdmissionLookupReply { request, hashes, records }: AdmissionLookupReply,
+        AdmissionLookupReply { request, ids }: AdmissionLookupReply,
     ) {
         self.id_queue_bytes -= request.batch.as_bytes().len();
         let gateway = Endpoint { node: request.gateway, role: Role::Gateway };
-        let mut checksums = Vec::with_capacity(records.len());
+        let mut checksums = Vec::with_capacity(ids.records.len());
         checksums.extend(request.batch.iter().map(RecordChecksum::from_transaction));
         if ForwardChecksum::from_records(&request.lanes, checksums.iter().copied())
             .bind_request(request.request_id)
@@ -141,29 +142,30 @@ impl LaneHost {
                 request.request_id,
                 "refusing transactions that do not match their checksum; check the memory of both nodes"
             );
-            let refusal = build_refusal(request.request_id, records.len(), Refusal::Unavailable);
+            let refusal =
+                build_refusal(request.request_id, ids.records.len(), Refusal::Unavailable);
             return self.context.deferred_messages.push((gateway, refusal.into()));
         }
-        for (&lane, &(key, _)) in request.lanes.iter().zip(&hashes) {
+        for (&lane, &(key, _)) in request.lanes.iter().zip(&ids.hashes) {
             if let Some(admission) = self.find_lane(lane).and_then(Lane::get_admission) {
                 admission.prefetch_id(key);
             }
         }
-        let mut admission_results = Vec::with_capacity(records.len());
+        let mut admission_results = Vec::with_capacity(ids.records.len());
         // The process may have been paused since the last tick.
         self.context.update_commit_time(now);
         let header_count_max = self.context.limits.header_count;
         let sequence =
             (request.may_admit && self.context.wall_clock.has_time()).then_some(request.sequence);
+        let time = self.context.wall_clock.get_last_time();
         for (index, transaction) in request.batch.iter().enumerate() {
             let lane = self.find_lane(request.lanes[index]);
-            let (hashes, record) = (hashes[index], records[index]);
             admission_results.push(decide_admission_result(
                 lane,
                 sequence,
                 (transaction, checksums[index]),
-                hashes,
-                record,
+                (&ids, index),
+                time,
                 header_count_max,
             ));
         }
@@ -192,16 +194,16 @@ fn build_refusal(request_id: u64, transaction_count: usize, refusal: Refusal) ->
     }
 }
 
-/// Admits `transaction` to `lane` if its ID is new and this node leads. `record` is what the lookup
-/// numbered `sequence` found in the ID index. Without a commit time, `sequence` is `None` and a new ID
+/// Admits `transaction` to `lane` if its ID is new and this node leads. It has `index` in `ids`, which the lookup
+/// numbered `sequence` returned. Without a commit time, `sequence` is `None` and a new ID
 /// is refused.
 #[inline]
 fn decide_admission_result(
     lane: Option<&mut Lane>,
     sequence: Option<u64>,
     checked @ (transaction, _): (Transaction<'_>, RecordChecksum),
-    hashes @ (_, payload_hash): (IdKey, PayloadHash),
-    record: Option<IdRecord>,
+    (ids, index): (&SearchedIds, usize),
+    time: Option<CommitTime>,
     header_count_max: usize,
 ) -> AdmissionResult {
     if transaction.is_control_record() {
@@ -216,13 +218,22 @@ fn decide_admission_result(
     }
     let is_full = (lane.as_ref())
         .is_some_and(|lane| lane.get_member().get_log().get_header_count() >= header_count_max);
-    match (record, lane.and_then(Lane::get_admission)) {
+    let date_refusal = lane.as_ref().and_then(|lane| lane.find_date_refusal(transaction, time));
+    match (ids.records[index], lane.and_then(Lane::get_admission)) {
         (Some(record), _) => AdmissionResult::Final {
-            duplicate_status: compare_payloads(record.payload_hash, payload_hash),
+            duplicate_status: compare_payloads(record.payload_hash, ids.hashes[index].1),
             position: record.get_position(),
         },
         (None, Some(_)) if is_full => AdmissionResult::Refused(Refusal::Busy),
-        (None, Some(admission)) => admission.admit_transaction(sequence, checked, hashes),
+        (None, Some(admission)) => {
+            let hashes @ (key, _) = ids.select_hashes(index, admission);
+            let is_new = |sequence| admission.find_id(sequence, key) == IdQueryResult::Absent;
+            match date_refusal {
+                Some(refusal) if sequence.is_some_and(is_new) => AdmissionResult::Refused(refusal),
+                // With a `date_refusal`, the ID is pending, or is refused because that is unknown.
+                _ => admission.admit_transaction(sequence, checked, hashes),
+            }
+        }
         (None, None) => AdmissionResult::Refused(Refusal::Unavailable),
     }
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use lanecast_merge::OrderView;
 use lanecast_protocol::{
-    IdExpiry, MemberMeasurements, NodeHealth, OrderPoint, Progress, Refusal, Round, Timestamp,
-    Transaction,
+    CommitTime, IdExpiry, MemberMeasurements, NodeHealth, OrderPoint, Progress, Refusal, Round,
+    Timestamp, Transaction,
 };
 
 use super::Lane;
@@ -13,7 +13,7 @@ use super::succession::Succession;
 use crate::admission::Admission;
 use crate::compression::BatchCompressor;
 use crate::consensus::{Member, NewEntry};
-use crate::expiry::{LeaderExpiry, find_expiry_refusal};
+use crate::expiry::{LeaderExpiry, find_date_refusal, find_expiry_refusal};
 use crate::host_context::HostContext;
 use crate::replication_monitor::{ReplicationMonitor, find_replaced_voter};
 
@@ -71,6 +71,17 @@ impl Lane {
     pub fn find_expiry_refusal(&self, transaction: Transaction<'_>) -> Option<Refusal> {
         let leader = self.leadership.as_ref().map(|leadership| &leadership.expiry);
         find_expiry_refusal(transaction, self.member.get_log(), leader)
+    }
+
+    /// Returns the refusal of `transaction` for its date, if this member leads and finds that its ID is new.
+    #[inline]
+    pub fn find_date_refusal(
+        &self,
+        transaction: Transaction<'_>,
+        time: Option<CommitTime>,
+    ) -> Option<Refusal> {
+        let leader = &self.leadership.as_ref()?.expiry;
+        find_date_refusal(transaction, time, self.member.get_log(), leader)
     }
 
     /// Returns the admission state if this member leads the lane.

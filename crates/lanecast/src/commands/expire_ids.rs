@@ -48,6 +48,8 @@ pub struct PolicyArguments {
 enum PolicyName {
     /// Each ID that has the form of a UUIDv7 is one.
     UuidV7,
+    /// Each new ID comes with a date, which scopes it. New IDs without a date are refused from now on.
+    BusinessDate,
 }
 
 #[derive(clap::Args)]
@@ -62,6 +64,7 @@ struct RequestFlags {
 pub fn run_policy_command(arguments: PolicyArguments) -> anyhow::Result<ExitCode> {
     let policy = match arguments.policy {
         PolicyName::UuidV7 => IdPolicy::UuidV7,
+        PolicyName::BusinessDate => IdPolicy::BusinessDate,
     };
     let policies = arguments.client_ids.iter().map(|&id| (ClientId(id), policy)).collect();
     commit_changes(&IdExpiry { policies, ..IdExpiry::default() }, arguments.flags)
@@ -96,8 +99,8 @@ fn commit_changes(changes: &IdExpiry, flags: RequestFlags) -> anyhow::Result<Exi
 }
 
 fn describe_expiry(expiry: &IdExpiry) -> String {
-    let clients = Vec::from_iter(expiry.policies.as_slice().iter().map(|item| item.0.to_string()));
-    if clients.is_empty() {
+    let policies = expiry.policies.as_slice();
+    if policies.is_empty() {
         return "No client has an ID policy, so no ID expires; see `lanecast set-id-policy`."
             .into();
     }
@@ -105,7 +108,14 @@ fn describe_expiry(expiry: &IdExpiry) -> String {
         Some(time) => format!("have expired before {time}"),
         None => "can expire".to_owned(),
     };
-    format!("The UUIDv7 IDs of these clients {state}: {}.", clients.join(", "))
+    let describe_policy = |(policy, id_kind)| {
+        let clients = policies.iter().filter(|item| item.1 == policy);
+        let clients = Vec::from_iter(clients.map(|item| item.0.to_string())).join(", ");
+        (!clients.is_empty())
+            .then(|| format!("The {id_kind} IDs of these clients {state}: {clients}."))
+    };
+    let id_kinds = [(IdPolicy::UuidV7, "UUIDv7"), (IdPolicy::BusinessDate, "dated")];
+    Vec::from_iter(id_kinds.into_iter().filter_map(describe_policy)).join(" ")
 }
 
 /// Repeats the request to every lane node until each lane has committed `changes`. Returns the lanes

@@ -9,8 +9,8 @@ use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use lanecast_client::{ClientError, Reader};
 use lanecast_ledger::get_result_name;
-use lanecast_postings::{QuotedBytes, Record, Row, parse_id};
-use lanecast_protocol::{ClientId, Epoch, ErrorKind, IdStatus};
+use lanecast_postings::{QuotedId, Record, Row, parse_id};
+use lanecast_protocol::{BusinessDate, ClientId, Epoch, ErrorKind, IdStatus};
 
 use super::client_flags::{ClientFlags, build_runtime};
 use super::posting_input::{Input, InputFlags, RowReceiver};
@@ -28,6 +28,7 @@ const COLUMNS: &[&str] = &[
     "error",
     "transaction_id_encoding",
     "time",
+    "transaction_id_date",
 ];
 
 #[derive(clap::Args)]
@@ -41,6 +42,9 @@ pub struct Arguments {
     /// A file with one ID per line, or CSV or JSON Lines with the field transaction_id.
     #[arg(long, short, value_name = "FILE")]
     file: Option<PathBuf>,
+    /// The business date of the IDs that have no transaction_id_date, such as 2026-03-31.
+    #[arg(long, value_name = "DATE")]
+    id_date: Option<BusinessDate>,
     /// Look up this client's IDs, as the operator or an auditor [default: the caller's].
     #[arg(long, value_name = "CLIENT_ID")]
     owner: Option<u32>,
@@ -69,11 +73,14 @@ async fn print_statuses(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if arguments.ids.is_empty() {
         let input = Input::open(arguments.file.as_deref())?;
         lookup.progress = input.progress.clone();
-        let options = arguments.input.build_options(lookup.owner);
+        let mut options = arguments.input.build_options(lookup.owner);
+        options.default_id_date = arguments.id_date;
         lookup.answer_input(input.spawn_id_parser(options, CALL_ROW_COUNT_MAX)).await?;
     } else {
-        let parse_argument =
-            |(line_number, id): (_, &String)| Row { line_number, content: parse_id(id, None) };
+        let parse_argument = |(line_number, id): (_, &String)| Row {
+            line_number,
+            content: parse_id(id, None, arguments.id_date),
+        };
         lookup.answer_rows((1..).zip(&arguments.ids).map(parse_argument).collect()).await?;
     }
     lookup.progress.finish_and_clear();
@@ -152,7 +159,7 @@ impl Lookup {
 }
 
 fn write_text_line(output: &mut impl Write, id: &[u8], status: IdStatus) -> io::Result<()> {
-    write!(output, "{} {}", QuotedBytes(id), status.get_name())?;
+    write!(output, "{} {}", QuotedId(id), status.get_name())?;
     match status {
         IdStatus::Final { position, result, time } => {
             let result = result.map_or("no result before the timeout", get_result_name);

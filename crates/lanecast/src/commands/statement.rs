@@ -30,6 +30,7 @@ const COLUMNS: &[&str] = &[
     "hold",
     "hold_amount",
     "frozen",
+    "transaction_id_date",
 ];
 
 #[derive(clap::Args)]

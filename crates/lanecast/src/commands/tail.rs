@@ -114,6 +114,7 @@ fn write_text_line(output: &mut impl Write, record: Record<'_>, payload: &[u8]) 
             ("position" | "legs", _) => {}
             ("client_id", _) => write!(output, " client=")?,
             ("transaction_id", _) => write!(output, " id=")?,
+            ("transaction_id_date", _) => write!(output, " id_date=")?,
             ("result" | "operation", _) => write!(output, " ")?,
             _ => write!(output, " {name}=")?,
         }

@@ -14,6 +14,7 @@ mod clearing;
 mod commands;
 mod corruption;
 mod credentials;
+mod dated_ids;
 mod deduplication;
 mod disk_proofs;
 mod distributed_bench;

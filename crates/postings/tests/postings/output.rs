@@ -164,3 +164,25 @@ fn an_exported_account_that_looks_rounded_is_valid_until_another_program_saves_i
         assert_invalid(&rows[0], 2, "\"4000000000000010\" looks like a number rounded");
     }
 }
+
+#[test]
+fn date_of_an_id_has_its_own_field_and_is_read_back() {
+    let date: lanecast_protocol::BusinessDate = "2026-03-31".parse().unwrap();
+    let undated = build_transfer("007", 5, "");
+    let posting = Posting { id: date.scope_id(&undated.id), ..undated };
+    let json = json!(build_record(&posting).into_json(IntegerStyle::String));
+    assert_eq!([&json["transaction_id"], &json["transaction_id_date"]], ["007", "2026-03-31"]);
+    let csv = String::from_utf8(write_csv(&posting)).unwrap();
+    assert_eq!(read_postings(&csv, ReadOptions::default()), [posting]);
+
+    let parse_date = |date: &str| {
+        let fields =
+            r#""transaction_id":"a","operation":"transfer","debit":1,"credit":2,"amount":5"#;
+        let posting = parse_json_posting(&format!(r#"{{{fields},"transaction_id_date":{date}}}"#));
+        posting.map(|posting| posting.id).map_err(|invalid| invalid.field)
+    };
+    assert_eq!(parse_date("null"), Ok(b"a".to_vec()));
+    for date in [r#""2026-02-29""#, r#""31/03/2026""#, r#""26-03-31""#, r#""""#, "20260331"] {
+        assert_eq!(parse_date(date), Err(Some("transaction_id_date")), "date={date}");
+    }
+}

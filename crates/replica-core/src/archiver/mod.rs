@@ -415,9 +415,11 @@ impl Archiver {
         {
             let previous = self.link.head.as_ref().map(|head| &head.contents);
             contents.generation_id = self.config.get_fence_id();
-            contents.id_expiry =
-                previous.map(|previous| previous.id_expiry.clone()).unwrap_or_default();
-            contents.id_expiry.merge_changes(&self.id_expiry);
+            for expiry in
+                previous.map(|previous| &previous.id_expiry).into_iter().chain([&self.id_expiry])
+            {
+                contents.id_expiry.merge_changes(expiry);
+            }
             let segment =
                 Arc::new(Segment::new(self.config.cluster_id, self.link.head.as_deref(), contents));
             (self.own_head, writer.unconfirmed) = (Some(Some(segment.hash)), Some(segment.clone()));

@@ -7,14 +7,16 @@
 //! - Blocks are uploaded at once, but a segment lists them only after an independent replica has
 //!   confirmed their results, and the digest of the segment's sample.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
 use lanecast_archive::{
     ArchivedBatch, SEGMENT_BLOCK_COUNT_MAX, Segment, SegmentContents, SegmentEnd,
 };
-use lanecast_protocol::{OrderPoint, Outbox, Position, StateMachine, Timestamp};
+use lanecast_protocol::{
+    ClientId, IdExpiry, IdPolicy, OrderPoint, Outbox, Position, StateMachine, Timestamp,
+};
 
 use super::uploads::{BLOCK_BYTES, Uploads};
 use super::{ArchiverContext, Schedule};
@@ -34,6 +36,9 @@ pub(super) struct Writer {
     pub history: Option<HistoryReader>,
     open_batches: Vec<ArchivedBatch>,
     open_bytes: usize,
+    /// The clients of the dated IDs that were read. A lane's report of their policy may come after the segment,
+    /// and a cluster that is restored without it would order those IDs again without their dates.
+    dated_clients: BTreeSet<ClientId>,
     pub uploads: Uploads,
     /// The segment that was last taken, until it is the head. Its append is repeated.
     pub unconfirmed: Option<Arc<Segment>>,
@@ -59,6 +64,7 @@ impl Writer {
             history: None,
             open_batches: Vec::new(),
             open_bytes: 0,
+            dated_clients: BTreeSet::new(),
             uploads: Uploads::new(),
             unconfirmed: None,
             started_at: now,
@@ -157,7 +163,16 @@ impl Writer {
             });
         let state_machine = context.state.state_machine.get_name().to_owned();
         let end = SegmentEnd { order_point, entries };
-        Some(SegmentContents { state_machine, blocks, end, sample, ..Default::default() })
+        let policies = self.dated_clients.iter().map(|&client| (client, IdPolicy::BusinessDate));
+        let id_expiry = IdExpiry { policies: policies.collect(), ..IdExpiry::default() };
+        Some(SegmentContents {
+            state_machine,
+            blocks,
+            end,
+            sample,
+            id_expiry,
+            ..Default::default()
+        })
     }
 
     /// Sets `next_boundary` to the end of the stream that is being read, if one is due.
@@ -209,6 +224,8 @@ impl Writer {
             self.failure = Some("the replica has not backfilled its results yet".to_owned());
             return Ok(());
         }
+        let dated = batch.iter().filter(|transaction| transaction.get_id_date().is_some());
+        self.dated_clients.extend(dated.map(|transaction| transaction.client_id));
         let BatchResults { codes: results, time } = results;
         let archived =
             ArchivedBatch { round, first_position, entry_hash, time, lane, batch, results };

@@ -120,6 +120,10 @@ impl Cluster {
         self.archive.written_block_count
     }
 
+    pub fn find_archive_head(&self) -> Option<&Segment> {
+        self.archive.head.as_deref()
+    }
+
     /// Returns the end of the archive.
     pub fn get_archived_position(&self) -> Position {
         self.archive.head.as_ref().map_or(Position(0), |head| head.get_end_position())

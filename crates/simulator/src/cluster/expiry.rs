@@ -73,8 +73,18 @@ impl Cluster {
 
     /// Does the same, and also gives each of `client_ids` the policy [`IdPolicy::UuidV7`].
     pub fn update_id_expiry(&mut self, node: NodeId, horizon: IdTime, client_ids: &[ClientId]) {
-        let policies = client_ids.iter().map(|&id| (id, IdPolicy::UuidV7)).collect();
-        self.oracle.observe_expiry_request(horizon, client_ids);
+        let policies = Vec::from_iter(client_ids.iter().map(|&id| (id, IdPolicy::UuidV7)));
+        self.request_policies(node, horizon, &policies);
+    }
+
+    pub(super) fn request_policies(
+        &mut self,
+        node: NodeId,
+        horizon: IdTime,
+        policies: &[(ClientId, IdPolicy)],
+    ) {
+        self.oracle.observe_expiry_request(horizon, policies);
+        let policies = policies.iter().copied().collect();
         self.send_operator_request(node, Request::UpdateIdExpiry { horizon, policies });
     }
 

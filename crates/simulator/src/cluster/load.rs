@@ -153,6 +153,9 @@ impl Cluster {
             let client = self.draw_client(|client_id| client_id != ClientId::OPERATOR);
             let id = self.generate_load_id(Duration::from_secs_f64(1.0 / load.rate));
             let payload = self.generate_transfer(client, memo_bytes);
+            if self.get_client_id(client) == Cluster::DATED_BANK {
+                return self.submit_dated_load(client, &id, &payload);
+            }
             self.submit_transaction(client, &id, &payload);
             return;
         }

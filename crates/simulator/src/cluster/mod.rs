@@ -6,6 +6,7 @@ mod capacity;
 mod clients;
 mod connections;
 mod control;
+mod dated_ids;
 mod disk_faults;
 mod expiry;
 mod generations;

@@ -1,6 +1,6 @@
 //! What clients submitted, and whether each answer is true at the moment it is given.
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use lanecast_protocol::{
     AttemptTag, ClientId, Position, Refusal, Request, Response, ResultCode, SessionId,
     SubmitStatus, Transaction,
@@ -26,6 +26,8 @@ struct Posting {
 #[derive(Clone)]
 struct IdObservations {
     name: String,
+    /// The ID without its date, if it has one.
+    undated_id: Option<(ClientId, Vec<u8>)>,
     postings: Vec<Posting>,
     position: Option<Position>,
     /// The end of the acknowledged positions when the ID was first submitted.
@@ -34,10 +36,21 @@ struct IdObservations {
     has_ordered_status: bool,
 }
 
+impl IdObservations {
+    fn find_committed_payload(&self) -> Option<&[u8]> {
+        self.postings
+            .iter()
+            .find(|posting| posting.is_committed)
+            .map(|posting| &posting.payload[..])
+    }
+}
+
 #[derive(Clone, Default)]
 pub(super) struct Submissions {
     id_indexes: HashMap<(ClientId, Vec<u8>), usize>,
     ids: Vec<IdObservations>,
+    /// The `undated_id` of each dated ID that is committed.
+    dated_commits: HashSet<(ClientId, Vec<u8>)>,
     attempts: HashMap<(SessionId, AttemptTag), PostingKey>,
     acknowledged_end: Position,
 }
@@ -48,6 +61,8 @@ impl Submissions {
         let id_index = *self.id_indexes.entry((client_id, id.to_vec())).or_insert_with(|| {
             self.ids.push(IdObservations {
                 name: format!("client_id={client_id} id={}", id.escape_ascii()),
+                undated_id: (transaction.strip_id_date())
+                    .map(|undated| (client_id, undated.id.to_vec())),
                 postings: Vec::new(),
                 position: None,
                 position_min: self.acknowledged_end,
@@ -83,20 +98,38 @@ impl Submissions {
         );
     }
 
+    /// Returns the ID whose position answers the ID at `id_index`: that without its date if it is committed.
+    fn resolve_id(&self, id_index: usize) -> &IdObservations {
+        let id = &self.ids[id_index];
+        let undated = id.undated_id.as_ref().and_then(|undated_id| self.id_indexes.get(undated_id));
+        let undated = undated.map(|&index| &self.ids[index]);
+        undated.filter(|undated| undated.find_committed_payload().is_some()).unwrap_or(id)
+    }
+
+    pub fn is_committed(&self, transaction: Transaction<'_>) -> bool {
+        let index = self.id_indexes.get(&(transaction.client_id, transaction.id.to_vec()));
+        index.is_some_and(|&index| self.resolve_id(index).find_committed_payload().is_some())
+    }
+
     /// Returns `None` if the ID of `transaction` was never submitted, and else its position, if any.
     pub fn find_id(&self, transaction: Transaction<'_>) -> Option<Option<Position>> {
-        let index = self.id_indexes.get(&(transaction.client_id, transaction.id.to_vec()))?;
-        Some(self.ids[*index].position)
+        match self.id_indexes.get(&(transaction.client_id, transaction.id.to_vec())) {
+            Some(&index) => Some(self.resolve_id(index).position),
+            None => self.find_id(transaction.strip_id_date()?),
+        }
     }
 
     pub fn record_commit(&mut self, transaction: Transaction<'_>) {
         let key = self.intern_posting(transaction);
-        let IdObservations { name, postings, .. } = &self.ids[key.0];
+        let IdObservations { name, undated_id, .. } = &self.ids[key.0];
+        let is_committed_with_date =
+            self.dated_commits.contains(&(transaction.client_id, transaction.id.to_vec()));
         require!(
-            !postings.iter().any(|posting| posting.is_committed),
+            !self.is_committed(transaction) && !is_committed_with_date,
             "P3",
             "{name} is committed twice"
         );
+        self.dated_commits.extend(undated_id.clone());
         self.update_posting(key, |posting| posting.is_committed = true);
     }
 
@@ -117,7 +150,7 @@ impl Submissions {
 
 impl Oracle {
     pub fn find_position(&self, key: PostingKey) -> Option<Position> {
-        self.submissions.ids[key.0].position
+        self.submissions.resolve_id(key.0).position
     }
 
     pub fn observe_call(&mut self, transaction: Transaction<'_>) -> PostingKey {
@@ -169,6 +202,7 @@ impl Oracle {
                             RareState::ExpiredRetry
                         }
                         Refusal::TooOld => RareState::ExpiredNewId,
+                        Refusal::DateRequired => RareState::DateRequiredStatus,
                         _ => continue,
                     }
                 }
@@ -189,7 +223,7 @@ impl Oracle {
     }
 
     pub fn check_result(&self, key: PostingKey, result: ResultCode) {
-        let IdObservations { name, position, .. } = &self.submissions.ids[key.0];
+        let IdObservations { name, position, .. } = self.submissions.resolve_id(key.0);
         let expected = position.map(|position| self.order.transactions[position.0 as usize].result);
         require!(
             expected == Some(result),
@@ -201,14 +235,17 @@ impl Oracle {
     /// An ID has a position only once every lane has committed the closing of its round.
     fn check_position(&mut self, key: PostingKey, status: SubmitStatus) {
         let Some(position) = status.get_position() else { return };
-        let IdObservations { name, postings, position: expected, .. } =
-            &self.submissions.ids[key.0];
+        let IdObservations { name, postings, undated_id, .. } = &self.submissions.ids[key.0];
+        let resolved = self.submissions.resolve_id(key.0);
+        let is_across_policy = undated_id.is_some() && resolved.undated_id.is_none();
+        self.coverage.record_if(RareState::DatedRetryOfUndatedId, is_across_policy);
+        let expected = &resolved.position;
         require!(
             *expected == Some(position),
             "P1",
             "{name} is answered {status:?}, but its position in the complete rounds is {expected:?}"
         );
-        let is_committed = postings[key.1].is_committed;
+        let is_committed = resolved.find_committed_payload() == Some(&postings[key.1].payload[..]);
         require!(
             is_committed == status.is_acknowledged(),
             "conflict detection",

@@ -2,21 +2,24 @@
 
 use hashbrown::{HashMap, HashSet};
 use lanecast_protocol::{
-    AdmissionResult, Batch, ClientId, Endpoint, Entry, GatewayMessage, IdExpiry, IdTime, LaneId,
-    LaneMessage, NodeId, NodeMessage, Refusal,
+    AdmissionResult, Batch, BusinessDate, ClientId, Endpoint, Entry, GatewayMessage, IdExpiry,
+    IdPolicy, IdTime, LaneId, LaneMessage, NodeId, NodeMessage, Refusal,
 };
 
 use super::Oracle;
+use super::commit_times::read_true_unix_ms;
 use crate::RareState;
+
+const DAY_MS: u64 = 86_400_000;
 
 #[derive(Clone)]
 pub(super) struct Horizons {
     /// Indexed by lane.
     committed: Vec<IdTime>,
     requested: Vec<IdTime>,
-    /// The clients that have a policy in a lane's committed log.
-    committed_policies: HashSet<(LaneId, ClientId)>,
-    requested_policies: HashSet<ClientId>,
+    /// The policies in a lane's committed log.
+    committed_policies: HashSet<(LaneId, ClientId, IdPolicy)>,
+    requested_policies: HashSet<(ClientId, IdPolicy)>,
     /// The unanswered requests since the first of `requested`, by gateway and request ID.
     forwards: HashMap<(NodeId, u64), (Vec<LaneId>, Batch)>,
 }
@@ -34,9 +37,9 @@ impl Horizons {
 }
 
 impl Oracle {
-    pub fn observe_expiry_request(&mut self, horizon: IdTime, client_ids: &[ClientId]) {
+    pub fn observe_expiry_request(&mut self, horizon: IdTime, policies: &[(ClientId, IdPolicy)]) {
         self.horizons.requested.push(horizon);
-        self.horizons.requested_policies.extend(client_ids);
+        self.horizons.requested_policies.extend(policies);
     }
 
     pub fn get_expiry_horizon(&self, lane: LaneId) -> IdTime {
@@ -44,8 +47,34 @@ impl Oracle {
     }
 
     pub fn is_expired(&self, lane: LaneId, client_id: ClientId, id: &[u8]) -> bool {
-        self.horizons.committed_policies.contains(&(lane, client_id))
-            && IdTime::from_id(id).is_some_and(|time| time < self.get_expiry_horizon(lane))
+        let ((date, id), horizon) = (BusinessDate::split_id(id), self.get_expiry_horizon(lane));
+        (self.has_policy(lane, client_id, IdPolicy::UuidV7)
+            && IdTime::from_id(id).is_some_and(|time| time < horizon))
+            || (self.has_policy(lane, client_id, IdPolicy::BusinessDate)
+                && date.is_some_and(|date| u64::from(date.0) < horizon.0 / DAY_MS))
+    }
+
+    pub fn has_policy(&self, lane: LaneId, client_id: ClientId, policy: IdPolicy) -> bool {
+        self.horizons.committed_policies.contains(&(lane, client_id, policy))
+    }
+
+    /// Returns why the committed log of `lane` cannot continue with `id`, as far as its date decides that.
+    pub fn find_date_refusal(
+        &self,
+        lane: LaneId,
+        client_id: ClientId,
+        id: &[u8],
+    ) -> Option<Refusal> {
+        let day_max = read_true_unix_ms() / DAY_MS + BusinessDate::FUTURE_DAY_COUNT_MAX;
+        match (
+            BusinessDate::split_id(id).0,
+            self.has_policy(lane, client_id, IdPolicy::BusinessDate),
+        ) {
+            (None, false) => None,
+            (None, true) => Some(Refusal::DateRequired),
+            (Some(_), false) => Some(Refusal::DateNotAllowed),
+            (Some(date), true) => (u64::from(date.0) > day_max).then_some(Refusal::DateTooFar),
+        }
     }
 
     /// Checks the next committed entry of a lane. `is_inherited` if a later term has begun.
@@ -56,13 +85,21 @@ impl Oracle {
             .iter()
             .find(|transaction| self.is_expired(lane, transaction.client_id, transaction.id));
         require!(expired.is_none(), "expiry", "lane={lane} index={index} has expired {expired:?}");
+        for transaction in batch.iter() {
+            let refusal = self.find_date_refusal(lane, transaction.client_id, transaction.id);
+            require!(
+                refusal.is_none(),
+                "dates",
+                "lane={lane} index={index} has {transaction:?}: {refusal:?}"
+            );
+        }
         let Some(progress) = &entry.progress else { return };
         let IdExpiry { universal_horizon, horizon, ref policies } = progress.id_expiry;
         require!(universal_horizon == IdTime(0), "expiry", "lane={lane} has {universal_horizon:?}");
-        for &(client_id, _) in policies.as_slice() {
+        for &(client_id, policy) in policies.as_slice() {
             require!(
-                self.horizons.requested_policies.contains(&client_id)
-                    && self.horizons.committed_policies.insert((lane, client_id)),
+                self.horizons.requested_policies.contains(&(client_id, policy))
+                    && self.horizons.committed_policies.insert((lane, client_id, policy)),
                 "expiry",
                 "lane={lane} index={index} has a policy of {client_id:?} that is not requested or not new"
             );
@@ -110,6 +147,20 @@ impl Oracle {
                         "expiry",
                         "lane={lane} refuses {transaction:?} as `too_old` above its committed horizon"
                     );
+                    // A deposed leader can lack the policy, so `DateNotAllowed` is checked only in a healthy cluster.
+                    if let AdmissionResult::Refused(
+                        refusal @ (Refusal::DateRequired | Refusal::DateTooFar),
+                    ) = *admission_result
+                    {
+                        let expected =
+                            self.find_date_refusal(lane, transaction.client_id, transaction.id);
+                        let is_committed = self.submissions.is_committed(transaction);
+                        require!(
+                            expected == Some(refusal) && !is_committed,
+                            "dates",
+                            "lane={lane} answers {refusal:?} for {transaction:?} with is_committed={is_committed}; expected {expected:?}"
+                        );
+                    }
                 }
             }
             _ => {}

@@ -7,7 +7,7 @@ use lanecast_protocol::{NodeId, Refusal, Role, SubmitStatus};
 use rand::RngExt;
 
 use super::{choose_item, draw_duration};
-use crate::{CallId, Cluster, Load, NodeState, Random};
+use crate::{Call, CallId, Cluster, Load, NodeState, Random};
 
 /// A healed cluster finishes all calls and all recoveries within this time.
 pub const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -81,6 +81,9 @@ fn check_answers(cluster: &mut Cluster, random: &mut Random) {
         (call.result.is_none() && !is_conflict) || random.random_bool(0.02)
     });
     let calls: Vec<_> = calls.map(|(id, call)| (id, cluster.get_client_id(call.client))).collect();
+    let (dated_calls, calls): (Vec<_>, Vec<_>) =
+        calls.into_iter().partition(|&(_, client_id)| client_id == Cluster::DATED_BANK);
+    check_dated_answers(cluster, dated_calls.into_iter().map(|(call, _)| call).collect());
     // The first clients are the default ones, in order of their IDs.
     let clients = cluster.list_clients();
     let retries =
@@ -101,6 +104,35 @@ fn check_answers(cluster: &mut Cluster, random: &mut Random) {
             status.is_some_and(|status| status.is_acknowledged() == call.result.is_some());
         assert!(is_answered, "a healthy cluster gives no definite answer to {call:?}");
     }
+}
+
+/// Repeats `calls` until each has its position and result, or the refusal that its lane's log implies. One that is
+/// concurrent with a transfer of leadership, or with the commit of a policy or a horizon, may get neither.
+fn check_dated_answers(cluster: &mut Cluster, mut calls: Vec<CallId>) {
+    for _ in 0..4 {
+        if calls.is_empty() {
+            return;
+        }
+        for call in &mut calls {
+            *call = cluster.resubmit_call(*call, cluster.get_call(*call).client);
+        }
+        cluster.wait_until_converged(CONVERGENCE_TIMEOUT);
+        calls.retain(|&call| {
+            let Call { status, result, .. } = *cluster.get_call(call);
+            let is_answered =
+                status.is_some_and(|status| match cluster.find_expected_refusal(call) {
+                    Some(refusal) => status == SubmitStatus::Refused(refusal),
+                    None => {
+                        status.get_position().is_some()
+                            && status.is_acknowledged() == result.is_some()
+                    }
+                });
+            !is_answered
+        });
+    }
+    let call =
+        calls.first().map(|&call| (cluster.get_call(call), cluster.find_expected_refusal(call)));
+    assert!(call.is_none(), "a healthy cluster gives no definite answer to {call:?}");
 }
 
 /// Repeats `calls`, whose IDs have expired, until each is `too_old`. A call is `unknown` instead if

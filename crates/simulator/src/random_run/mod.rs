@@ -43,7 +43,7 @@ pub fn run_seed(seed: u64) -> RunReport {
     tracing::info!(seed, ?topology, ?load, "run");
     let mut cluster = Cluster::new(topology.clone(), random.random());
     setup::add_clients(&mut cluster, &mut random);
-    setup::add_expiry(&mut cluster, &mut Random::seed_from_u64(!seed));
+    setup::add_expiry(&mut cluster, seed % 13 >= 10, &mut Random::seed_from_u64(!seed));
     if seed % 3 == 2 {
         cluster.enable_lookup_load();
     }

@@ -106,9 +106,13 @@ pub fn draw_load(random: &mut Random) -> Load {
     }
 }
 
-/// In one run of four, makes the banks use UUIDv7 IDs and the operator expire them.
-pub fn add_expiry(cluster: &mut Cluster, random: &mut Random) {
-    if random.random_bool(0.25) {
+/// In one run of four, makes the banks use UUIDv7 IDs and the operator expire them. So it does
+/// with `has_dates`, which also adds a bank that starts to use business dates.
+pub fn add_expiry(cluster: &mut Cluster, has_dates: bool, random: &mut Random) {
+    if has_dates {
+        cluster.add_dated_bank();
+    }
+    if random.random_bool(0.25) || has_dates {
         cluster.set_expiry_load(ExpiryLoad {
             uuid_ratio: choose_item(random, &[0.5, 1.0]),
             skew_max: Duration::from_millis(choose_item(random, &[0, 50, 1000])),

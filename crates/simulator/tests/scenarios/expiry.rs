@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    AdmissionResult, ClientId, ConsensusMessage, GatewayMessage, HistoryPolicy, IdTime,
+    AdmissionResult, ClientId, ConsensusMessage, GatewayMessage, HistoryPolicy, IdPolicy, IdTime,
     LaneMessage, NodeId, NodeMessage, Refusal, SubmitStatus,
 };
 use lanecast_simulator::{CallId, Cluster, Delivery, Load, Topology};
@@ -28,7 +28,7 @@ fn commit_policy(cluster: &mut Cluster) {
     cluster.update_id_expiry(cluster.get_leader(LANE), IdTime(0), &[client_id]);
     cluster.wait_until(TIMEOUT, "the policy commits", |cluster| {
         let log = cluster.find_member(cluster.get_leader(LANE), LANE).unwrap().get_log();
-        log.get_totals().id_expiry.policies.find_policy(client_id).is_some()
+        log.get_totals().id_expiry.policies.has_policy(client_id, IdPolicy::UuidV7)
     });
 }
 

@@ -12,6 +12,7 @@ mod commit_times;
 mod compression;
 mod control;
 mod corruption;
+mod dated_ids;
 mod disk_proofs;
 mod disks;
 mod drain;

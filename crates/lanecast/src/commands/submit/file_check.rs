@@ -7,7 +7,7 @@ use std::thread;
 use anyhow::Context;
 use indicatif::ProgressBar;
 use lanecast_postings::{
-    IdConflictFinder, InvalidPosting, Posting, QuotedBytes, ReadOptions, Row, RowReader, SortedRun,
+    IdConflictFinder, InvalidPosting, Posting, QuotedId, ReadOptions, Row, RowReader, SortedRun,
 };
 
 use super::COLUMNS;
@@ -95,7 +95,7 @@ impl FileCheck {
         let Some(first_line_number) = self.conflicts.get(&line_number) else { return Ok(()) };
         let message = format!(
             "transaction_id {} has a different payload on line {first_line_number}",
-            QuotedBytes(&id)
+            QuotedId(&id)
         );
         Err(InvalidPosting { id: Some(id), field: Some("transaction_id"), message })
     }

@@ -23,8 +23,16 @@ use super::row_output::{RowFormat, print_message};
 const CONNECT_TIMEOUT_MAX: Duration = Duration::from_secs(5);
 /// The most rows that are parsed ahead. A row has at most 32 KiB.
 const QUEUED_ROW_COUNT_MAX: usize = 2048;
-const COLUMNS: &[&str] =
-    &["line", "transaction_id", "status", "position", "result", "error", "transaction_id_encoding"];
+const COLUMNS: &[&str] = &[
+    "line",
+    "transaction_id",
+    "status",
+    "position",
+    "result",
+    "error",
+    "transaction_id_encoding",
+    "transaction_id_date",
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 enum AnswerFormat {

@@ -13,7 +13,7 @@ use indicatif::ProgressBar;
 use lanecast_client::{ClientError, Event, EventReceiver, Outcome, Submitter, TrySubmitError};
 use lanecast_iso20022::TransferOutcome;
 use lanecast_ledger::get_result_name;
-use lanecast_postings::{Decision, Posting, QuotedBytes, Record, Schedule, Value, escape_message};
+use lanecast_postings::{Decision, Posting, QuotedId, Record, Schedule, Value, escape_message};
 use lanecast_protocol::{Refusal, ResultCode, SubmitStatus};
 use tokio::time::{Instant, sleep_until};
 
@@ -427,12 +427,7 @@ impl Submission {
         record.0.extend(message.as_deref().map(|message| ("error", Value::Text(message.into()))));
         self.printer.print_answer(line_number, status.get_name(), record, |output| match &message {
             Some(message) => {
-                writeln!(
-                    output,
-                    "{} {}: not recorded; {message}",
-                    QuotedBytes(id),
-                    status.get_name()
-                )
+                writeln!(output, "{} {}: not recorded; {message}", QuotedId(id), status.get_name())
             }
             None => write_text_line(output, id, row.outcome),
         })
@@ -466,7 +461,7 @@ fn build_restore_error() -> ClientError {
 }
 
 fn write_text_line(output: &mut impl Write, id: &[u8], outcome: Outcome) -> io::Result<()> {
-    write!(output, "{} {}", QuotedBytes(id), outcome.status.get_name())?;
+    write!(output, "{} {}", QuotedId(id), outcome.status.get_name())?;
     match outcome.status {
         SubmitStatus::Ordered(position) | SubmitStatus::Duplicate(position) => {
             let result = outcome.result.map_or("no result before the timeout", get_result_name);

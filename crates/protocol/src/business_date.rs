@@ -1,4 +1,4 @@
-//! The calendar date of an interest run. It comes from the transaction, never from a clock.
+//! The calendar date of an interest run or of a transaction ID. It comes from the transaction, never from a clock.
 
 use std::fmt;
 use std::str::FromStr;
@@ -14,7 +14,7 @@ pub struct BusinessDate(pub u16);
 
 /// The text is not a [`BusinessDate`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("business_date {0:?} is not a date of the form YYYY-MM-DD from 1970-01-01 to 2149-06-06")]
+#[error("{0:?} is not a business date of the form YYYY-MM-DD from 1970-01-01 to 2149-06-06")]
 pub struct ParseDateError(String);
 
 impl FromStr for BusinessDate {
