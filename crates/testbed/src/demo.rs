@@ -42,6 +42,7 @@ pub fn build_demo_workload(core_count: usize, directory: &Path) -> Result<Worklo
         }],
         events: vec![Event {
             at_s: PAUSE_AT_S,
+            every_s: None,
             action: Action::Pause,
             target: Some(Target::LaneLeader(None)),
             duration_ms: Some(PAUSE_MS),

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::DecimalBytes;
+use lanecast_protocol::HistoryPolicy;
 use tempfile::TempDir;
 
 use crate::cluster::FULL_TRACE_COUNT;
@@ -18,6 +19,8 @@ const TRACE_BYTES: f64 = 16.0;
 const HISTORY_ROW_BYTES: f64 = 150.0;
 /// Per lane node: the unfilled part of preallocated files.
 const LANE_NODE_BYTES: f64 = 128e6;
+/// The waits for the ID indexes and for whole segments, before a lane trims.
+const TRIM_DELAY_S: f64 = 60.0;
 const SAFETY_FACTOR: f64 = 1.05;
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
@@ -25,12 +28,26 @@ const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 pub fn estimate_data_bytes(workload: &Workload) -> u64 {
     let topology = &workload.topology;
     let [bytes_min, bytes_max] = workload.traffic.payload_bytes;
-    let member_bytes = bytes_min.midpoint(bytes_max) as f64 + MEMBER_OVERHEAD_BYTES;
-    let posting_bytes = topology.member_count as f64 * member_bytes
-        + topology.replica_count as f64 * RESULT_BYTES
+    let (record_bytes, retention) = (bytes_min.midpoint(bytes_max) as f64, &workload.retention);
+    let count = workload.compute_posting_count();
+    let count_within = |duration_s: f64| count.min(duration_s * workload.compute_peak_rate());
+    let log_count = match retention.history {
+        HistoryPolicy::Keep => count,
+        _ => count_within(retention.log_retention_s + retention.snapshot_interval_s + TRIM_DELAY_S),
+    };
+    // A run is purged only once a quarter of it has expired.
+    let id_count = (workload.traffic.id_dates).map_or(count, |dates| {
+        count_within(2.0 * dates.day_s * f64::from(dates.kept_day_count + 1))
+    });
+    let archive_count = if retention.archive_url.is_some() { count } else { 0.0 };
+    let member_bytes = log_count * record_bytes + id_count * MEMBER_OVERHEAD_BYTES;
+    let replica_bytes = topology.replica_count as f64 * RESULT_BYTES
         + topology.replica_count.min(FULL_TRACE_COUNT) as f64 * TRACE_BYTES;
+    let posting_bytes = topology.member_count as f64 * member_bytes
+        + count * replica_bytes
+        + archive_count * record_bytes;
     let fixed_bytes = topology.lane_node_count as f64 * LANE_NODE_BYTES;
-    (SAFETY_FACTOR * workload.compute_posting_count() * posting_bytes + fixed_bytes) as u64
+    (SAFETY_FACTOR * posting_bytes + fixed_bytes) as u64
 }
 
 /// Estimates the size of the history files of `workload`.

@@ -9,6 +9,7 @@ mod disk;
 pub mod distributed;
 mod events;
 mod history;
+mod maintenance;
 mod rolling_restart;
 mod targets;
 mod verification;
@@ -33,10 +34,11 @@ use crate::load::{
     compute_flood_limit,
 };
 use crate::progress::Progress;
-use crate::report::{Report, ResourceSample, RunRecord, Window};
+use crate::report::{Report, ResourceSample, RunRecord, TREND_INTERVAL_S, TrendSample, Window};
 use crate::workload::Workload;
 use disk::RunDirectory;
 pub(crate) use disk::{estimate_data_bytes, measure_free_bytes};
+use maintenance::OperatorCommands;
 
 /// The time for the load threads to learn of the start of the first phase.
 const START_DELAY: RunTime = 50 * MILLISECOND;
@@ -87,6 +89,10 @@ pub async fn run_bench(options: &BenchOptions) -> Result<Report> {
     progress
         .begin_stage(format!("Opening {} accounts", HumanCount(workload.traffic.account_count)));
     let openings = open_accounts(&mut cluster, workload, clock).await?;
+    let config_path = cluster.get_directory().get_config_path().to_owned();
+    let commands =
+        OperatorCommands { binary: &options.binary, config_path: &config_path, workload };
+    commands.set_id_policies().await?;
     events::prepare_backups(workload, &cluster)?;
     progress.begin_stage(format!("Connecting {} banks", workload.traffic.bank_count));
     let (config, layout) = (cluster.get_config().clone(), cluster.get_directory().clone());
@@ -107,7 +113,7 @@ pub async fn run_bench(options: &BenchOptions) -> Result<Report> {
     cluster.wait_until_ready().await?;
 
     let (run, mut operator_logs) =
-        run_load(workload, cluster, generator, subscribers, clock, &progress).await?;
+        run_load(&commands, cluster, generator, subscribers, clock, &progress).await?;
     operator_logs.insert(0, openings);
     progress.begin_stage("Checking every transaction".to_owned());
     let history_directory = options.history_directory.clone();
@@ -170,13 +176,14 @@ async fn open_accounts(
 
 /// Runs the phases and events, drains the clients and replicas, and stops the cluster.
 async fn run_load(
-    workload: &Workload,
+    commands: &OperatorCommands<'_>,
     cluster: LocalCluster,
     generator: LoadGenerator,
     subscribers: Subscribers,
     clock: RunClock,
     progress: &Progress,
 ) -> Result<(RunRecord, Vec<OperatorLog>)> {
+    let workload = commands.workload;
     let initial_status = fetch_lane_status(&cluster).await;
     let (config, reader) = (cluster.get_config().clone(), cluster.get_status_reader().clone());
     let cluster = RefCell::new(cluster);
@@ -192,10 +199,22 @@ async fn run_load(
             statuses.into_iter().map(|(endpoint, (_, process))| (endpoint, process.load)).collect();
         anyhow::Ok(ResourceSample { role_loads, path, ..sample })
     };
+    let mut trend = Vec::new();
+    let sample_trend = async {
+        for at_s in (0..=workload.compute_duration_s() as usize).step_by(TREND_INTERVAL_S).skip(1) {
+            clock.sleep_until(phases.start + convert_from_seconds(at_s as f64)).await;
+            trend.push(TrendSample::read_cluster(&cluster.borrow(), at_s));
+        }
+    };
     let load = async {
         let events = events::run_events(workload, &cluster, &generator, clock, phases.clone());
         let (events, first_sample, last_sample) = tokio::try_join!(
-            async { Ok(events.await) },
+            async {
+                let (mut events, violations, ()) =
+                    tokio::join!(events, commands.expire_ids(clock, &phases), sample_trend);
+                events.violations.extend(violations);
+                Ok(events)
+            },
             take_sample(phases.start),
             take_sample(phases.end)
         )?;
@@ -237,6 +256,7 @@ async fn run_load(
         events: events.records,
         event_leader_change_counts: events.leader_change_counts,
         samples,
+        trend,
         leader_change_count: count_since_start(ClusterStatus::count_elections),
         false_suspicion_count: count_since_start(ClusterStatus::count_false_suspicions),
         violations,

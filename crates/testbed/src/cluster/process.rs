@@ -71,19 +71,20 @@ pub struct ResourceUsage {
 impl ResourceUsage {
     /// Reads the usage of `pid` from `/proc`. What is not there counts as zero.
     pub fn read(pid: u32) -> ResourceUsage {
-        let read_file =
-            |name| fs::read_to_string(format!("/proc/{pid}/{name}")).unwrap_or_default();
         // utime and stime are the 12th and 13th fields after the parenthesized command name.
-        let stat = read_file("stat");
+        let stat = read_process_file(pid, "stat");
         let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
         let tick_count: u64 = fields.skip(11).take(2).flat_map(str::parse::<u64>).sum();
         let cpu_us = tick_count * 1_000_000 / rustix::param::clock_ticks_per_second();
-        let peak_rss_kib = (read_file("status").lines())
-            .find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse().ok());
         ResourceUsage {
             cpu_time: Duration::from_micros(cpu_us),
-            peak_rss_kib: peak_rss_kib.unwrap_or(0),
+            peak_rss_kib: read_status_kib(pid, "VmHWM:"),
         }
+    }
+
+    /// Returns the present resident memory of `pid`.
+    pub fn read_rss_kib(pid: u32) -> u64 {
+        read_status_kib(pid, "VmRSS:")
     }
 
     fn add_usage(self, other: ResourceUsage) -> ResourceUsage {
@@ -92,6 +93,15 @@ impl ResourceUsage {
             peak_rss_kib: self.peak_rss_kib.max(other.peak_rss_kib),
         }
     }
+}
+
+fn read_process_file(pid: u32, name: &str) -> String {
+    fs::read_to_string(format!("/proc/{pid}/{name}")).unwrap_or_default()
+}
+
+fn read_status_kib(pid: u32, key: &str) -> u64 {
+    let parse_line = |line: &str| line.strip_prefix(key)?.split_whitespace().next()?.parse().ok();
+    read_process_file(pid, "status").lines().find_map(parse_line).unwrap_or(0)
 }
 
 /// A process that ended although its cluster did not kill it.

@@ -13,9 +13,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::accounts::{AccountLayout, ORDINARY_AMOUNT_MAX, OVERDRAFT_AMOUNT};
 use super::clock::{MILLISECOND, RunTime};
-use super::distribution::Zipf;
+use super::distribution::{Arrivals, Zipf, compute_bank_shares};
 use super::record::AttemptKind;
-use crate::workload::{IdFormat, MemoFormat, Traffic, Workload};
+use crate::workload::{IdDates, IdFormat, MemoFormat, Traffic, Workload};
 
 const REFERENCE_ALPHABET: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 const REFERENCE_BYTES: usize = 35;
@@ -63,6 +63,8 @@ pub struct PostingGenerator {
     layout: AccountLayout,
     debit_ranks: Zipf,
     credit_ranks: Zipf,
+    /// With `traffic.id_dates`, the first sequence number of each date after the first.
+    day_starts: Vec<u32>,
 }
 
 impl PostingGenerator {
@@ -70,14 +72,23 @@ impl PostingGenerator {
         let traffic = workload.traffic.clone();
         let layout = AccountLayout::new(&traffic);
         let accounts = layout.get_bank_accounts(bank_index);
-        PostingGenerator {
+        let mut generator = PostingGenerator {
             bank_index,
             bank_seed: xxh3_64_with_seed(&bank_index.to_le_bytes(), workload.seed),
             layout,
             debit_ranks: Zipf::new(accounts.end - accounts.start, traffic.account_zipf),
             credit_ranks: Zipf::new(traffic.account_count, traffic.account_zipf),
             traffic,
+            day_starts: Vec::new(),
+        };
+        if let Some(IdDates { day_s, .. }) = workload.traffic.id_dates {
+            let share = compute_bank_shares(workload)[bank_index as usize];
+            let arrivals = Arrivals::new(&workload.phases, share, generator.open_arrival_stream());
+            for (sequence, due_s) in (0..).zip(arrivals) {
+                generator.day_starts.resize((due_s / day_s) as usize, sequence);
+            }
         }
+        generator
     }
 
     pub fn get_client_id(&self) -> ClientId {
@@ -155,6 +166,10 @@ impl PostingGenerator {
 
         let TransactionBuffer { id, payload } = buffer;
         write_id(self.traffic.id_format, sequence, random, id);
+        if self.traffic.id_dates.is_some() {
+            let day_index = self.day_starts.partition_point(|&start| start <= sequence);
+            *id = IdDates::get_date(day_index as u16).scope_id(id);
+        }
         payload.clear();
         Operation::Transfer { debit: AccountId(debit), credit: AccountId(credit), amount }
             .encode(&[], payload);
@@ -291,6 +306,24 @@ mod tests {
         assert_ne!(generate_posting(&PostingGenerator::new(&workload, 5), 7).id, original.id);
         let other_seed = Workload { seed: 2, ..workload };
         assert_ne!(generate_posting(&PostingGenerator::new(&other_seed, 4), 7).id, original.id);
+    }
+
+    #[test]
+    fn id_has_the_date_in_which_it_is_due() {
+        let workload = Workload::from_toml(
+            "seed = 1\nphases = [{ duration_s = 10, rate = 0, end_rate = 200 }]\n\
+             traffic = { bank_count = 1, id_dates = { day_s = 2, kept_day_count = 1 } }",
+        )
+        .unwrap();
+        let bank = PostingGenerator::new(&workload, 0);
+        let arrivals = Arrivals::new(&workload.phases, 1.0, bank.open_arrival_stream());
+        let dates = (0..).zip(arrivals).map(|(sequence, due_s)| {
+            let date =
+                lanecast_protocol::BusinessDate::split_id(&generate_posting(&bank, sequence).id).0;
+            assert_eq!(date, Some(IdDates::get_date(due_s as u16 / 2)), "due_s={due_s}");
+            date
+        });
+        assert_eq!(dates.max().flatten().unwrap().to_string(), "2000-01-05");
     }
 
     #[test]

@@ -17,6 +17,7 @@ mod summary;
 #[cfg(test)]
 mod tests;
 mod time_series;
+mod trend;
 mod unaffected_lanes;
 mod window;
 
@@ -45,6 +46,7 @@ pub use stages::{PathReport, PathSample};
 pub use subscriber_sums::SubscriberSums;
 pub use subscribers::SubscriberFindings;
 pub use time_series::TimeSeries;
+pub use trend::{TREND_INTERVAL_S, TrendSample};
 use unaffected_lanes::measure_unaffected_p99s;
 pub use window::{AffectedBanks, EventRecord, Window};
 
@@ -65,6 +67,8 @@ pub struct RunRecord {
     pub event_leader_change_counts: Vec<Option<u64>>,
     /// Taken at the start and at the end of the phases.
     pub samples: [ResourceSample; 2],
+    /// Without their latencies.
+    pub trend: Vec<TrendSample>,
     pub leader_change_count: u64,
     pub false_suspicion_count: u64,
     pub violations: Vec<String>,
@@ -108,6 +112,7 @@ pub struct Report {
     pub ack_latency_ms_by_second: Vec<Percentiles>,
     pub acknowledged_count_by_second: Vec<u64>,
     pub timeline: TimeSeries,
+    pub trend: Vec<TrendSample>,
     /// Present only if `schedule_kept` is false.
     pub diagnostic_latencies: Option<DiagnosticLatencies>,
 }
@@ -122,6 +127,7 @@ pub struct DiagnosticLatencies {
     pub subscriber_lag_ms: Option<Percentiles>,
     pub ack_latency_ms_by_second: Vec<Percentiles>,
     pub timeline: TimeSeries,
+    pub trend: Vec<TrendSample>,
 }
 
 impl Report {
@@ -138,7 +144,9 @@ impl Report {
             subscriber_lag_ms: self.subscriber_lag_ms.as_mut().map(std::mem::take),
             ack_latency_ms_by_second: self.ack_latency_ms_by_second.clone(),
             timeline: self.timeline.clone(),
+            trend: self.trend.clone(),
         });
+        self.trend.iter_mut().for_each(|sample| sample.ack_p99_ms = None);
         self.timeline.ack_p50_ms.fill(None);
         self.timeline.ack_p99_ms.fill(None);
         (self.ack_latency_ms.values_mut().chain(self.result_latency_ms.values_mut()))
@@ -255,7 +263,7 @@ pub fn build_report(
     let divide_by_postings = |bytes: u64| Some(bytes as f64 / acknowledged_in_phases.max(1.0));
     let [first_sample, last_sample] = &run.samples;
     let checker_violations = findings.violations.iter().map(ToString::to_string);
-    let report = Report {
+    let mut report = Report {
         violations: run
             .violations
             .iter()
@@ -301,6 +309,9 @@ pub fn build_report(
         timeline: TimeSeries::measure_banks(banks, &run.phases),
         ..clients.build_report()
     };
+    let add_latency =
+        |sample: &TrendSample| sample.clone().add_latency(&report.ack_latency_ms_by_second);
+    report.trend = run.trend.iter().map(add_latency).collect();
     report.withhold_invalid_latencies()
 }
 

@@ -1,9 +1,6 @@
 //! CPU, memory, disk and network use of a local run.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 
 use anyhow::Result;
 use lanecast_protocol::{NodeConfig, Role};
@@ -11,6 +8,7 @@ use serde::Serialize;
 
 use super::PathSample;
 use super::role_load::RoleLoads;
+use super::trend::DiskUsage;
 use crate::cluster::{LINK_EMULATOR_NAME, LocalCluster, ResourceUsage};
 use crate::load::clock::{RunClock, RunTime, convert_to_seconds};
 
@@ -43,6 +41,10 @@ pub struct CpuCores {
 
 impl ResourceSample {
     pub fn read_cluster(cluster: &mut LocalCluster, clock: RunClock) -> Result<ResourceSample> {
+        let mut disk = DiskUsage::default();
+        for node in &cluster.get_config().nodes {
+            disk.add_path(&cluster.get_directory().get_node_data_path(&node.name));
+        }
         Ok(ResourceSample {
             time: clock.read_time(),
             role_loads: RoleLoads::new(),
@@ -51,11 +53,7 @@ impl ResourceSample {
             link_emulator: cluster.read_emulator_usage(),
             clients: ResourceUsage::read(std::process::id()),
             cross_region_bytes: cluster.fetch_cross_region_bytes()?,
-            disk_bytes: (cluster.get_config().nodes.iter())
-                .map(|node| {
-                    measure_directory(&cluster.get_directory().get_node_data_path(&node.name))
-                })
-                .sum(),
+            disk_bytes: disk.bytes,
         })
     }
 
@@ -88,15 +86,4 @@ impl ResourceSample {
             .map(|(name, usage)| (name.to_owned(), usage.peak_rss_kib.div_ceil(1024)))
             .collect()
     }
-}
-
-/// Returns the allocated bytes below `path`. A file that a node deletes meanwhile counts as zero.
-fn measure_directory(path: &Path) -> u64 {
-    let entries = fs::read_dir(path).into_iter().flatten().flatten();
-    let sizes = entries.map(|entry| match entry.metadata() {
-        Ok(metadata) if metadata.is_dir() => measure_directory(&entry.path()),
-        Ok(metadata) => metadata.blocks() * 512,
-        Err(_) => 0,
-    });
-    sizes.sum()
 }

@@ -4,10 +4,11 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::HumanCount;
 
+use super::trend::TrendTable;
 use super::{AnswerGap, CpuCores, EventReport, GENERATOR_LAG_MS_MAX, Percentiles, Report};
 use crate::histogram::INFINITELY_LATE;
 
-fn format_figure(figure: Option<f64>) -> String {
+pub(super) fn format_figure(figure: Option<f64>) -> String {
     match figure {
         None => "-".to_owned(),
         Some(INFINITELY_LATE) => "inf".to_owned(),
@@ -170,6 +171,8 @@ impl Display for Report {
         }
         self.write_replica_lags(formatter)?;
         self.write_cluster_figures(formatter)?;
+        let trend = self.diagnostic_latencies.as_ref().map_or(&self.trend, |late| &late.trend);
+        TrendTable(trend).fmt(formatter)?;
         if self.violations.is_empty() {
             let count = HumanCount(self.applied_count);
             writeln!(

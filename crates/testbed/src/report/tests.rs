@@ -76,6 +76,7 @@ impl TestRun {
                 nodes: vec![ResourceUsage::default(); 3],
                 ..Default::default()
             }),
+            trend: Vec::new(),
             phases,
             leader_change_count: 0,
             false_suspicion_count: 0,

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub struct Event {
     /// Seconds from the start of the first phase.
     pub at_s: f64,
+    /// The interval at which the event repeats. A parsed workload lists each repetition instead.
+    pub every_s: Option<f64>,
     pub action: Action,
     /// `None` only for `interest_run` and `restart_clients`.
     pub target: Option<Target>,
@@ -24,6 +26,15 @@ pub struct Event {
     pub busy_loop_count: Option<u32>,
     /// The rate that `limit_bandwidth` leaves in each direction.
     pub megabytes_per_s: Option<f64>,
+}
+
+impl Event {
+    /// Returns this event at each of its times before `duration_s`.
+    pub(super) fn list_repetitions(&self, duration_s: f64) -> Vec<Event> {
+        let times = std::iter::successors(Some(self.at_s), |at_s| Some(at_s + self.every_s?));
+        let times = times.take_while(|&at_s| at_s < duration_s);
+        times.map(|at_s| Event { at_s, every_s: None, ..self.clone() }).collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use std::num::NonZeroUsize;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use lanecast_protocol::{ProxyScope, RetentionConfig};
+use lanecast_protocol::{BusinessDate, ProxyScope, RetentionConfig};
 use lanecast_transport::read_text_file;
 use serde::Deserialize;
 
@@ -127,6 +127,7 @@ pub struct Traffic {
     pub payload_bytes: [usize; 2],
     pub memo: MemoFormat,
     pub id_format: IdFormat,
+    pub id_dates: Option<IdDates>,
     pub overdraft_ratio: f64,
     pub retry_ratio: f64,
     pub retry_delay_ms: [u32; 2],
@@ -136,6 +137,23 @@ pub struct Traffic {
     /// The banks 1 to this number also hold a live subscription.
     pub subscriber_count: u32,
     pub flood: Option<Flood>,
+}
+
+/// The banks scope their IDs by business dates, which pass faster than real ones, and the operator expires them.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct IdDates {
+    /// The duration of one date.
+    pub day_s: f64,
+    /// The dates before the current one that have not expired.
+    pub kept_day_count: u16,
+}
+
+impl IdDates {
+    /// Returns the date that starts `day_index * day_s` after the phases. The first is 2000-01-01, so all are past.
+    pub fn get_date(day_index: u16) -> BusinessDate {
+        BusinessDate(10_957 + day_index)
+    }
 }
 
 /// One bank that sends a multiple of its share, and never repeats a refused posting.
@@ -159,6 +177,7 @@ impl Default for Traffic {
             payload_bytes: [250, 250],
             memo: MemoFormat::Random,
             id_format: IdFormat::Uuid4,
+            id_dates: None,
             overdraft_ratio: 0.01,
             retry_ratio: 0.0,
             retry_delay_ms: [0, 0],
@@ -237,8 +256,11 @@ impl Workload {
 
     /// Parses and validates the text of a workload file.
     pub fn from_toml(text: &str) -> Result<Workload> {
-        let workload: Workload = toml::from_str(text)?;
+        let mut workload: Workload = toml::from_str(text)?;
         validation::validate_workload(&workload)?;
+        let duration_s = workload.compute_duration_s();
+        let events = workload.events.iter().flat_map(|event| event.list_repetitions(duration_s));
+        workload.events = events.collect();
         Ok(workload)
     }
 

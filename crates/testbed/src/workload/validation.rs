@@ -6,9 +6,9 @@ use std::ops::RangeInclusive;
 use anyhow::{Context, Result, bail, ensure};
 use lanecast_ledger::ACCOUNT_COUNT_MAX;
 use lanecast_protocol::limits::{LANE_COUNT_MAX, PAYLOAD_BYTES_MAX};
-use lanecast_protocol::validate_name;
+use lanecast_protocol::{BusinessDate, IdPolicies, validate_name};
 
-use super::{Action, Event, RegionWeights, Target, Topology, Workload};
+use super::{Action, Event, IdDates, RegionWeights, Target, Topology, Workload};
 
 /// Attempt records hold times as 32-bit microseconds, which span 4,294 s. These three limits leave
 /// time for the set-up and the drain.
@@ -104,6 +104,16 @@ fn validate_traffic(workload: &Workload) -> Result<()> {
         check_range("traffic.flood.factor", flood.factor, 1.0..=factor_max)?;
         check_range("traffic.flood.limit_factor", flood.limit_factor.unwrap_or(1.0), 0.0..=1000.0)?;
     }
+    if let Some(IdDates { day_s, kept_day_count }) = traffic.id_dates {
+        check_range("traffic.id_dates.day_s", day_s, 1.0..=DURATION_S_MAX)?;
+        check_range("traffic.id_dates.kept_day_count", kept_day_count, 1..=3000)?;
+        let context = "with traffic.id_dates";
+        check_range("traffic.bank_count", traffic.bank_count, 1..=IdPolicies::COUNT_MAX as u32)
+            .context(context)?;
+        let dated_bytes_min = TRANSACTION_BYTES_MIN + BusinessDate::ID_PREFIX_BYTES;
+        check_range("traffic.payload_bytes[0]", bytes_min, dated_bytes_min..=bytes_max)
+            .context(context)?;
+    }
     check_range("traffic.retry_ratio", traffic.retry_ratio, 0.0..=1.0)?;
     check_range("traffic.conflict_ratio", traffic.conflict_ratio, 0.0..=1.0)
 }
@@ -149,6 +159,7 @@ fn validate_event(event: &Event, workload: &Workload) -> Result<()> {
         "at_s={at_s} is outside the phases, which last {duration_s} s"
     );
     check_range("duration_ms", event.duration_ms.unwrap_or(0), 0..=EVENT_DURATION_MS_MAX)?;
+    check_range("every_s", event.every_s.unwrap_or(1.0), 1.0..=DURATION_S_MAX)?;
     validate_action_parameters(event)?;
     if let Some(region) = event.target.as_ref().and_then(Target::get_region) {
         check_region(region, &workload.topology)?;

@@ -142,6 +142,10 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
 
 fn validate_workload(workload: &Workload, config: &ClusterConfig) -> Result<()> {
     ensure!(
+        workload.traffic.id_dates.is_none(),
+        "traffic.id_dates requires a cluster that the benchmark starts itself"
+    );
+    ensure!(
         workload.events.is_empty(),
         "the workload has {} events, but bench injects no faults into an existing cluster",
         workload.events.len()
