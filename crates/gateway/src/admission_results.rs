@@ -147,6 +147,7 @@ impl Gateway {
         self.stage_timer.record_summary(now, summary.end.position);
         self.results.set_order_end(summary.end.position);
         self.results.expire_results(now);
+        self.status_hold.record_summary(now, summary.end.position, self.results.get_applied_end());
         self.dispatcher.handle_complete_round();
         for slot in slots {
             let ordered_entry = (slot.header.index, slot.header.term);

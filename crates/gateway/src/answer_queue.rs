@@ -31,6 +31,10 @@ impl AnswerQueue {
         self.statuses.len()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.statuses.is_empty() && self.results.is_empty()
+    }
+
     pub fn has_statuses(&self) -> bool {
         !self.statuses.is_empty()
     }

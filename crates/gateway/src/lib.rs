@@ -24,6 +24,7 @@ mod role_core;
 mod sessions;
 mod slowness;
 mod stage_timer;
+mod status_hold;
 mod submissions;
 
 use std::collections::BTreeMap;
@@ -47,6 +48,7 @@ use results::ResultTracker;
 use sessions::Sessions;
 use slowness::SlownessDetector;
 use stage_timer::StageTimer;
+use status_hold::StatusHold;
 
 /// Answers are flushed with each summary. Without one they are flushed a quarter of a round late,
 /// and after this long at most.
@@ -79,6 +81,7 @@ pub struct Gateway {
     region: String,
     order: OrderView,
     results: ResultTracker,
+    status_hold: StatusHold,
     lookups: Lookups,
     /// Per lane, the entries that admission results have named, and that are in no summary yet.
     entries: Vec<BTreeMap<(LogIndex, Term), EntryWaiters>>,
@@ -121,6 +124,7 @@ impl Gateway {
             lookups: Lookups::new(first_request_id),
             order: OrderView::new(&config, node, now),
             results: ResultTracker::new(config.rank_result_sources(node), now),
+            status_hold: StatusHold::new(config.get_round_duration()),
             entries: config.lanes.iter().map(|_| BTreeMap::new()).collect(),
             waiter_count: 0,
             flush_timeout: (config.get_round_duration() * 5 / 4).min(FLUSH_TIMEOUT_MAX),
@@ -143,11 +147,8 @@ impl Gateway {
 
     /// Returns when [`Gateway::poll`] must next be called, if nothing arrives before.
     pub fn get_next_poll(&self) -> Timestamp {
-        self.clock.convert_deadline(
-            self.dispatcher
-                .get_flush_time()
-                .map_or(self.next_flush, |time| time.min(self.next_flush)),
-        )
+        let times = [self.dispatcher.get_flush_time(), self.status_hold.get_deadline()];
+        self.clock.convert_deadline(times.into_iter().flatten().fold(self.next_flush, Ord::min))
     }
 
     pub fn handle_input(
@@ -180,9 +181,16 @@ impl Gateway {
     pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
         let now = self.clock.poll(now, outbox);
         self.lookups.poll(now, &self.order, &self.results, outbox);
+        let response_count = outbox.responses.len();
         if now >= self.next_flush {
             self.flush_answers(now, outbox);
+        } else if self.status_hold.get_deadline().is_none_or(|deadline| now >= deadline) {
+            self.status_hold.is_holding = false;
+            self.sessions.flush_results(now, outbox);
         }
+        self.answers.count_responses(
+            outbox.responses[response_count..].iter().map(|(_, response)| response),
+        );
         self.dispatcher.flush_at_cutoff(now, &self.cutoff, outbox);
         self.stage_timer.finish_step(now, self.dispatcher.get_flush_time().is_none(), outbox);
     }
@@ -200,12 +208,10 @@ impl Gateway {
         self.drain_queues(now, outbox);
         self.order.poll(now, outbox);
         self.results.poll(now, outbox);
-        let response_count = outbox.responses.len();
-        let is_any_waiting = self.sessions.flush_answers(now, &self.get_credit_terms(now), outbox)
-            || !self.lookups.is_empty();
-        self.answers.count_responses(
-            outbox.responses[response_count..].iter().map(|(_, response)| response),
-        );
+        let terms = self.get_credit_terms(now);
+        let is_any_waiting =
+            self.sessions.flush_answers(now, &terms, &mut self.status_hold, outbox)
+                || !self.lookups.is_empty();
         self.next_flush =
             now + if is_any_waiting { self.flush_timeout } else { SUBSCRIPTION_RENEWAL };
     }
@@ -313,6 +319,7 @@ impl Gateway {
                     rejections,
                     &mut self.sessions,
                 );
+                self.status_hold.record_results(now, self.results.get_applied_end());
             }
             GatewayMessage::ResultLookupReply { ref results, .. } => {
                 self.results.handle_lookup_reply(results, &mut self.sessions);

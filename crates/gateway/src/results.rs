@@ -1,7 +1,7 @@
 //! Finds the state machine's result for each acknowledged position.
 //!
 //! Recent results come from a subscription to replicas. Older ones, which retries need, are looked
-//! up. Nothing here ever delays an acknowledgement.
+//! up. An acknowledgement waits for its result only as `status_hold` allows.
 
 mod window;
 

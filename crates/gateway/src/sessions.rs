@@ -14,6 +14,7 @@ use lanecast_protocol::{
 use super::answer_queue::AnswerQueue;
 use super::credit::{CreditTerms, SessionCredit};
 use super::quotas::{Quota, QuotaIndex, Quotas};
+use super::status_hold::{StatusHold, UNHELD_SESSION_COUNT};
 
 const OUTAGE_CREDIT_BYTES: usize = 4 << 20;
 
@@ -87,6 +88,16 @@ impl Session {
         let refusal = refusal.or(self.has_outage.then_some(Refusal::Unavailable));
         self.credit.renew_credit(window_bytes, refusal, terms.is_slow).map(Response::Credit)
     }
+
+    /// Sends all queued answers, or an empty frame.
+    fn send_answers(&mut self, now: Timestamp, id: SessionId, outbox: &mut Outbox) {
+        outbox.responses.extend(self.cutoff.take().map(|cutoff| (id, Response::Cutoff(cutoff))));
+        outbox.send_response(id, self.answers.take_frame());
+        while !self.answers.is_empty() {
+            outbox.send_response(id, self.answers.take_frame());
+        }
+        self.sent_at = now;
+    }
 }
 
 #[derive(Default)]
@@ -96,9 +107,10 @@ pub struct Sessions {
     /// An ID below this position is old: its record is probably not in memory.
     pub old_end: Position,
     pub is_draining: bool,
-    /// A session with outstanding attempts gets a frame at the first flush after this silence. Until
-    /// then, its results wait for a status to share a frame with.
+    /// A session with outstanding attempts gets a frame at the first flush after this silence.
     keepalive_delay: Duration,
+    /// The sessions that have had a result or a held status queued since the last flush.
+    due_sessions: Vec<SessionId>,
 }
 
 impl Sessions {
@@ -211,10 +223,23 @@ impl Sessions {
 
     /// Queues the result of `attempt`, or stops waiting for it if `result` is `None`.
     pub fn finish_result(&mut self, attempt: Attempt, result: Option<ResultCode>) {
-        if let Some(session) = self.find_session(attempt.session) {
+        if let Some(session) = self.sessions.get_mut(&attempt.session) {
             session.acknowledged_count -= 1;
             if let Some(result) = result {
+                if !session.answers.has_results() {
+                    self.due_sessions.push(attempt.session);
+                }
                 session.answers.push_result(attempt.tag, result);
+            }
+        }
+    }
+
+    /// Sends the results that have arrived since the last flush, and the held statuses.
+    pub fn flush_results(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        for id in self.due_sessions.drain(..) {
+            let session = self.sessions.get_mut(&id);
+            if let Some(session) = session.filter(|session| !session.answers.is_empty()) {
+                session.send_answers(now, id, outbox);
             }
         }
     }
@@ -224,13 +249,15 @@ impl Sessions {
         &mut self,
         now: Timestamp,
         terms: &CreditTerms,
+        hold: &mut StatusHold,
         outbox: &mut Outbox,
     ) -> bool {
-        let mut is_any_waiting = false;
+        let (mut is_any_waiting, may_hold) = (false, hold.may_hold(now));
+        self.due_sessions.clear();
         // Writing to all sessions takes milliseconds, so those with the most answers go first.
         let mut sessions: Vec<_> = self.sessions.iter_mut().collect();
         sessions.sort_by_key(|(_, session)| Reverse(session.answers.get_status_count()));
-        for (&id, session) in sessions {
+        for (rank, (&id, session)) in sessions.into_iter().enumerate() {
             let quota = self.quotas.get_quota(session.quota);
             quota.active_session_count -= usize::from(session.is_active);
             session.is_active = session.unanswered_count > 0;
@@ -246,22 +273,21 @@ impl Sessions {
             let is_waiting = session.unanswered_count + session.acknowledged_count > 0
                 || now < session.paused_until;
             let silence = now.duration_since(session.sent_at);
-            let has_extra_delay = session.credit.is_congested() && !session.answers.has_results();
-            let extra_delay = if has_extra_delay { CONGESTED_SILENCE } else { Duration::ZERO };
-            let mut is_due = session.answers.has_statuses()
+            let extra_delay =
+                if session.credit.is_congested() { CONGESTED_SILENCE } else { Duration::ZERO };
+            let is_due = session.answers.has_results()
                 || (has_credit_frame && is_waiting)
-                || (session.answers.has_results() && !is_waiting)
                 || (is_waiting && silence >= self.keepalive_delay + extra_delay);
-            if let Some(cutoff) = session.cutoff.take_if(|_| is_due) {
-                outbox.send_response(id, Response::Cutoff(cutoff));
-            }
-            while is_due {
-                outbox.send_response(id, session.answers.take_frame());
-                session.sent_at = now;
-                is_due = session.answers.has_statuses() || session.answers.has_results();
+            let is_held =
+                may_hold && rank >= UNHELD_SESSION_COUNT && session.acknowledged_count > 0;
+            if is_due || (session.answers.has_statuses() && !is_held) {
+                session.send_answers(now, id, outbox);
+            } else if session.answers.has_statuses() {
+                self.due_sessions.push(id);
             }
             is_any_waiting |= is_waiting;
         }
+        hold.is_holding = !self.due_sessions.is_empty();
         is_any_waiting
     }
 }
