@@ -63,7 +63,7 @@ pub(crate) fn write_record(
 
 /// Each record's address depends on the previous header, so cache misses would be serial.
 #[inline]
-fn prefetch_next_records(rest: &[u8]) {
+pub(crate) fn prefetch_next_records(rest: &[u8]) {
     for offset in (0..PREFETCH_BYTES).step_by(CACHE_LINE_BYTES) {
         prefetch_index(rest, PREFETCH_DISTANCE_BYTES + offset);
     }

@@ -10,7 +10,7 @@ use bytes::{Buf, BufMut, Bytes};
 use crc_fast::{CrcAlgorithm, checksum, crc32_iscsi};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::batch::write_record;
+use crate::batch::{prefetch_next_records, write_record};
 use crate::limits::{BATCH_BYTES_MAX, RECORD_HEADER_BYTES};
 use crate::payload_split::build_operation_record;
 use crate::zstd_frame::{compress_frame, decompress_frame};
@@ -220,6 +220,11 @@ impl ColumnBatch {
         self.read_header().columns.iter().any(|column| column.stored_bytes != column.plain_bytes)
     }
 
+    pub fn has_compressed_memos(&self) -> bool {
+        let memos = self.read_header().columns[Column::Memos as usize];
+        memos.stored_bytes != memos.plain_bytes
+    }
+
     /// Returns the selection that the operations satisfy.
     pub fn get_operation_selection(&self) -> ColumnSelection {
         ColumnSelection::Operations { split_fingerprint: self.read_header().split_fingerprint }
@@ -303,6 +308,7 @@ impl ColumnBatch {
         let memos = self.decompress_column(Column::Memos)?;
         let mut memos = &memos[..];
         let operations = self.visit_identified_operations(|operation| {
+            prefetch_next_records(memos);
             let memo_bytes = usize::from(memos.try_get_u16_le().ok()?);
             u16::try_from(operation.payload.len() + memo_bytes).ok()?;
             visit(operation, memos.split_off(..memo_bytes)?);
@@ -312,6 +318,22 @@ impl ColumnBatch {
             return Err(build_error(format!("{} bytes follow the last memo", memos.len())));
         }
         Ok(operations)
+    }
+
+    /// Calls `visit` with each whole transaction. Only its payload is copied, into a reused buffer.
+    #[inline]
+    pub fn visit_whole_transactions(
+        &self,
+        mut visit: impl FnMut(Transaction<'_>),
+    ) -> Result<(), DecodeError> {
+        let mut payload = Vec::new();
+        self.visit_transactions(|operation, memo| {
+            payload.clear();
+            payload.extend_from_slice(operation.payload);
+            payload.extend_from_slice(memo);
+            visit(Transaction { payload: &payload, ..operation });
+        })
+        .map(drop)
     }
 
     /// Returns the whole transactions, and the operation column.

@@ -14,7 +14,7 @@ use crate::column_batch::{Column, ColumnBatch};
 use crate::limits::BATCH_BYTES_MAX;
 use crate::zstd_frame::{compress_frame, decompress_frame};
 use crate::{
-    Batch, ColumnCompression, ColumnSelection, DecodeError, OperationColumn, PayloadSplit,
+    Batch, ColumnCompression, ColumnSelection, DecodeError, OperationColumn, PayloadSplit, Transaction,
 };
 
 const HEADER_BYTES: usize = 12;
@@ -197,6 +197,10 @@ impl StoredBatch {
             || self.as_columns().is_some_and(ColumnBatch::is_compressed)
     }
 
+    pub fn has_compressed_memos(&self) -> bool {
+        self.as_columns().is_some_and(ColumnBatch::has_compressed_memos)
+    }
+
     /// Returns the number of transactions.
     pub fn get_count(&self) -> u32 {
         match &self.0 {
@@ -298,6 +302,16 @@ impl StoredBatch {
         self.decode_parts().unwrap_or_else(|error| self.report_corruption(error))
     }
 
+    /// Calls `visit` with each transaction of `to_batch`, without joining columns into a new batch.
+    #[inline]
+    pub fn visit_transactions(&self, visit: impl FnMut(Transaction<'_>)) {
+        match self.as_columns() {
+            Some(columns) => (columns.visit_whole_transactions(visit))
+                .unwrap_or_else(|error| self.report_corruption(error)),
+            None => self.to_batch().iter().for_each(visit),
+        }
+    }
+
     fn report_corruption(&self, error: DecodeError) -> ! {
         panic!("{self:?} is corrupt in this process's memory: {error}")
     }
@@ -336,7 +350,7 @@ impl fmt::Debug for StoredBatch {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ClientId, Entry, EntryId, LaneId, Round, Term, Transaction};
+    use crate::{ClientId, Entry, EntryId, LaneId, Round, Term};
 
     fn build_batch(count: u8, payload: &[u8]) -> Batch {
         let ids = Vec::from_iter((0..count).map(|id| [id]));

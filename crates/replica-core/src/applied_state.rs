@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use lanecast_protocol::{
     Batch, ClusterConfig, ColumnSelection, CommitTime, OperationColumn, OrderChain, Position,
-    ResultCode, Round, RuleVersion, SnapshotManifest, StateMachine, StateSample,
+    ResultCode, Round, RuleVersion, SnapshotManifest, StateMachine, StateSample, StoredBatch,
     apply_ordered_columns, check_rule_version,
 };
 use lanecast_storage::disk::DiskFile;
@@ -28,6 +28,8 @@ pub struct AppliedBatch<'a> {
     /// If false, each transaction of `batch` has an empty ID, and its operation as its payload. That always
     /// holds on an apply-only replica, and may hold unless [`crate::ReplicaHost::needs_whole_transactions`].
     pub is_whole: bool,
+    /// All columns of `batch`, if it is not whole and the replica has them.
+    pub unjoined: Option<&'a StoredBatch>,
     /// One element per transaction of `batch`.
     pub results: &'a [ResultCode],
 }
@@ -46,6 +48,7 @@ pub(crate) struct AppliedState<S> {
     pub recent: RecentBatches,
     /// What the last [`AppliedBatch`] refers to.
     last_batch: Batch,
+    last_unjoined: Option<StoredBatch>,
     /// The states that this one descends from: each snapshot's, and that after each round of a periodic
     /// snapshot, even if none was taken. They are stored with each snapshot.
     pub snapshot_samples: SampleLog,
@@ -76,6 +79,7 @@ impl<S: StateMachine> AppliedState<S> {
             initial_rule_version: rule_version,
             columns,
             last_batch: Batch::default(),
+            last_unjoined: None,
             recent: RecentBatches::new(config.get_round_duration()),
             snapshot_samples,
             results: Vec::new(),
@@ -191,8 +195,8 @@ impl<S: StateMachine> AppliedState<S> {
         self.chain.push_batch(first_position, ordered.entry_hash, &self.results);
         self.position = ordered.get_end_position();
         let is_whole = self.retain_batch(ordered);
-        let (batch, results) = (&self.last_batch, &self.results);
-        Ok(AppliedBatch { first_position, time, batch, is_whole, results })
+        let (batch, unjoined) = (&self.last_batch, self.last_unjoined.as_ref());
+        Ok(AppliedBatch { first_position, time, batch, is_whole, unjoined, results: &self.results })
     }
 
     /// Updates `recent` and `last_batch`. Returns whether the latter has whole transactions.
@@ -200,6 +204,7 @@ impl<S: StateMachine> AppliedState<S> {
         let unjoined = ordered.unjoined.take();
         let mut is_whole = unjoined.is_none();
         if self.columns == ColumnSelection::All {
+            self.last_unjoined.clone_from(&unjoined);
             let stored = unjoined.unwrap_or_else(|| ordered.batch.clone().into());
             self.recent.push_batch(ordered.with_batch(stored));
         } else if let Some(split) = self.state_machine.get_payload_split().filter(|_| is_whole) {

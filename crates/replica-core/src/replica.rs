@@ -70,7 +70,7 @@ pub trait ReplicaHost {
     /// Observes each batch right after it is applied.
     fn record_batch(&mut self, applied: AppliedBatch<'_>);
 
-    /// Returns whether `record_batch` reads IDs or memos, which costs a copy of each batch.
+    /// Returns whether `record_batch` needs IDs or memos in `batch`, which costs a copy of each batch.
     fn needs_whole_transactions(&self) -> bool {
         true
     }

@@ -12,7 +12,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use lanecast_protocol::{NodeConfig, Position, ResultCode, Timestamp};
+use lanecast_protocol::{NodeConfig, Position, ResultCode, StoredBatch, Timestamp, Transaction};
 use twox_hash::XxHash3_64;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -62,6 +62,8 @@ pub(crate) struct AuditLog {
     trace: Option<AuditFile>,
     is_trace_hashed: bool,
     is_apply_only: bool,
+    /// Whether any batch of the trace had them.
+    has_compressed_memos: bool,
     history: Option<AuditFile>,
     get_result_name: fn(ResultCode) -> &'static str,
 }
@@ -89,7 +91,7 @@ impl AuditLog {
         }
         let ReplicaOptions { is_trace_hashed, get_result_name, .. } = *options;
         let is_trace_hashed = is_trace_hashed && !is_apply_only;
-        Ok(AuditLog { trace, is_trace_hashed, is_apply_only, history, get_result_name })
+        Ok(AuditLog { trace, is_trace_hashed, is_apply_only, has_compressed_memos: false, history, get_result_name })
     }
 
     /// Records that the new files continue a snapshot at `position`.
@@ -102,13 +104,16 @@ impl AuditLog {
         Ok(())
     }
 
-    pub fn has_files(&self) -> bool {
-        self.trace.is_some() || self.history.is_some()
+    /// The trace reads plain columns in place. Compressed memos are left to the threads that join batches.
+    pub fn needs_joined_batches(&self) -> bool {
+        self.history.is_some() || self.has_compressed_memos
     }
 
     /// Buffers the records of `applied`, which must follow the previous batch.
     pub fn record_batch(&mut self, applied: AppliedBatch<'_>, read_clock: impl Fn() -> Timestamp) {
         if let Some(trace) = &mut self.trace {
+            self.has_compressed_memos |=
+                applied.unjoined.is_some_and(StoredBatch::has_compressed_memos);
             let append = if self.is_apply_only { append_rejections } else { append_trace_records };
             append(applied, read_clock(), &mut trace.buffer);
         }
@@ -134,13 +139,19 @@ fn append_trace_records(applied: AppliedBatch<'_>, applied_at: Timestamp, block:
         block.extend(applied.first_position.0.to_le_bytes());
         block.resize(TRACE_HEADER_BYTES, 0);
     }
-    for (transaction, result) in applied.batch.iter().zip(applied.results) {
+    let mut results = applied.results.iter();
+    let append_record = |transaction: Transaction<'_>| {
+        let result = results.next().expect("each transaction has a result");
         let seed = xxh3_64(&transaction.client_id.0.to_le_bytes());
         let id_fingerprint = xxh3_64_with_seed(transaction.id, seed);
         // The same function as `xxh3_64`, but faster for a payload; see `journal/round-cost.md`.
         let payload_fingerprint = XxHash3_64::oneshot(transaction.payload) & ((1 << 48) - 1);
         let fields = [id_fingerprint, payload_fingerprint | u64::from(result.0) << 48];
         block.extend_from_slice(fields.map(u64::to_le_bytes).as_flattened());
+    };
+    match applied.unjoined {
+        Some(columns) => columns.visit_transactions(append_record),
+        None => applied.batch.iter().for_each(append_record),
     }
     let record_count = ((block.len() - TRACE_HEADER_BYTES) / TRACE_RECORD_BYTES) as u32;
     block[8..16].copy_from_slice(&applied_at.0.to_le_bytes());
@@ -201,7 +212,7 @@ fn append_hex(bytes: &[u8], output: &mut Vec<u8>) {
 
 #[cfg(test)]
 mod tests {
-    use lanecast_protocol::{Batch, ClientId, Transaction};
+    use lanecast_protocol::{Batch, ClientId};
 
     use super::*;
 
@@ -221,7 +232,7 @@ mod tests {
         for (position, result) in [(5, 0), (6, 3)] {
             let (first_position, results) = (Position(position), &[ResultCode(result)]);
             let applied =
-                AppliedBatch { time: None, first_position, batch: &batch, is_whole: true, results };
+                AppliedBatch { time: None, first_position, batch: &batch, is_whole: true, unjoined: None, results };
             log.record_batch(applied, || Timestamp(position * 10));
         }
         log.write_records().unwrap();

@@ -314,7 +314,7 @@ impl ReplicaHost for StepHost<'_> {
     }
 
     fn needs_whole_transactions(&self) -> bool {
-        self.audit_log.has_files()
+        self.audit_log.needs_joined_batches()
     }
 
     fn record_restore(&mut self, position: Position) {
