@@ -118,6 +118,15 @@ impl Gateway {
                 return self.sessions.finish_status(attempt, SubmitStatus::Refused(refusal));
             }
         };
+        let waiter = WaitingAttempt { attempt, duplicate_status, offset };
+        let waiter = Checked::with_key((lane, (index, term)), waiter);
+        // Most attempts join the lane's newest entry.
+        if let Some(mut entry) = self.entries[lane.to_index()].last_entry()
+            && *entry.key() == (index, term)
+        {
+            self.waiter_count += 1;
+            return entry.get_mut().attempts.push(waiter);
+        }
         // The summary can arrive before the admission result.
         let next_slot = self.order.iter_slots(lane, |header| header.index < index).next();
         if let Some(slot) = next_slot {
@@ -131,8 +140,7 @@ impl Gateway {
         let waiters = (self.entries[lane.to_index()].entry((index, term))).or_insert_with(|| {
             EntryWaiters { created_at: now, forwarded_at, attempts: Vec::with_capacity(32) }
         });
-        let waiter = WaitingAttempt { attempt, duplicate_status, offset };
-        waiters.attempts.push(Checked::with_key((lane, (index, term)), waiter));
+        waiters.attempts.push(waiter);
         self.waiter_count += 1;
     }
 

@@ -1,10 +1,10 @@
 //! The gateway's client connections, and the answers that are waiting to be sent on them.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
+use hashbrown::HashMap;
 use lanecast_protocol::limits::CONGESTED_SILENCE;
 use lanecast_protocol::{
     AttemptTag, ClientId, ClientIdentity, ClusterConfig, LaneRouter, LimitsConfig, Outbox,
@@ -102,7 +102,7 @@ impl Session {
 
 #[derive(Default)]
 pub struct Sessions {
-    sessions: BTreeMap<SessionId, Session>,
+    sessions: HashMap<SessionId, Session>,
     pub quotas: Quotas,
     /// An ID below this position is old: its record is probably not in memory.
     pub old_end: Position,
@@ -122,6 +122,7 @@ impl Sessions {
         self.quotas.update_limits(limits);
     }
 
+    #[expect(clippy::disallowed_methods, reason = "the order has no effect")]
     pub fn set_outages(&mut self, has_outage: impl Fn(&LaneRouter) -> bool) {
         self.sessions
             .values_mut()
@@ -255,9 +256,13 @@ impl Sessions {
         let (mut is_any_waiting, may_hold) = (false, hold.may_hold(now));
         self.due_sessions.clear();
         // Writing to all sessions takes milliseconds, so those with the most answers go first.
-        let mut sessions: Vec<_> = self.sessions.iter_mut().collect();
-        sessions.sort_by_key(|(_, session)| Reverse(session.answers.get_status_count()));
-        for (rank, (&id, session)) in sessions.into_iter().enumerate() {
+        #[expect(clippy::disallowed_methods, reason = "the sessions are then sorted")]
+        let mut sessions = Vec::from_iter(
+            (self.sessions.iter_mut())
+                .map(|(&id, session)| (Reverse(session.answers.get_status_count()), id, session)),
+        );
+        sessions.sort_unstable_by_key(|&(status_count, id, _)| (status_count, id));
+        for (rank, (_, id, session)) in sessions.into_iter().enumerate() {
             let quota = self.quotas.get_quota(session.quota);
             quota.active_session_count -= usize::from(session.is_active);
             session.is_active = session.unanswered_count > 0;
