@@ -145,6 +145,8 @@ impl Gateway {
 pub(super) struct GatewayPool {
     /// In order of rank.
     gateways: Vec<Gateway>,
+    /// No later gateway has ever been dialed, so each step can skip those.
+    dialed_count: usize,
     region_count: usize,
     /// While a connection works, no dial starts before this time.
     replacement_time: Timestamp,
@@ -190,6 +192,7 @@ impl GatewayPool {
             .collect();
         GatewayPool {
             gateways,
+            dialed_count: 0,
             region_count: config.regions.len(),
             replacement_time: Timestamp(0),
             update_time: None,
@@ -202,8 +205,18 @@ impl GatewayPool {
         self.gateways.len()
     }
 
+    /// Returns the gateways through the last one that has ever been dialed.
+    fn get_dialed(&self) -> &[Gateway] {
+        &self.gateways[..self.dialed_count]
+    }
+
+    /// Iterates over the indexes of `get_dialed`.
+    pub fn iter_indexes(&self) -> impl Iterator<Item = GatewayIndex> + use<> {
+        (0..self.dialed_count).map(|index| GatewayIndex(index as u16))
+    }
+
     fn iter_gateways(&self) -> impl Iterator<Item = (GatewayIndex, &Gateway)> {
-        (0..=u16::MAX).map(GatewayIndex).zip(&self.gateways)
+        self.iter_indexes().zip(self.get_dialed())
     }
 
     pub fn iter_responsive(&self) -> impl Iterator<Item = GatewayIndex> {
@@ -211,7 +224,7 @@ impl GatewayPool {
     }
 
     pub fn get_responsive_count(&self) -> usize {
-        self.gateways.iter().filter(|gateway| gateway.is_responsive()).count()
+        self.iter_responsive().count()
     }
 
     pub fn is_suspected(&self, gateway: GatewayIndex) -> bool {
@@ -357,7 +370,7 @@ impl GatewayPool {
     /// Suspects the gateways that have been silent for their timeout. Each is sent status
     /// requests, whose answers end the suspicion even if no attempt is outstanding any more.
     pub fn detect_failures(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
-        for (index, gateway) in (0..=u16::MAX).map(GatewayIndex).zip(&mut self.gateways) {
+        for (index, gateway) in self.iter_indexes().zip(&mut self.gateways) {
             if gateway.is_responsive() && gateway.detector.detect_failure(now) {
                 gateway.state = State::Suspected {
                     probe_time: now,
@@ -382,6 +395,7 @@ impl GatewayPool {
 
     /// Starts the timers of each responsive gateway that has attempts in flight.
     pub fn update_timers(&mut self, now: Timestamp, in_flight_counts: &[usize]) {
+        let in_flight_counts = &in_flight_counts[..self.dialed_count];
         for (gateway, &in_flight_count) in self.gateways.iter_mut().zip(in_flight_counts) {
             let previous_count = std::mem::replace(&mut gateway.in_flight_count, in_flight_count);
             if previous_count == 0 || in_flight_count < previous_count {
@@ -401,7 +415,7 @@ impl GatewayPool {
     /// Returns the order in which gateways are considered for a connection, unless it is that of
     /// their ranks. Each pair of failing gateways moves the others of its region back.
     fn compute_dial_order(&self, now: Timestamp, has_active: bool) -> Option<Vec<GatewayIndex>> {
-        if has_active && !self.gateways.iter().any(Gateway::is_stalled) {
+        if has_active && !self.get_dialed().iter().any(Gateway::is_stalled) {
             return None;
         }
         let mut failing_counts = vec![0; self.region_count];
@@ -409,7 +423,7 @@ impl GatewayPool {
             failing_counts[gateway.region_index] +=
                 usize::from(gateway.is_stalled() || gateway.is_silent(now));
         }
-        let mut order: Vec<_> = self.iter_gateways().map(|(index, _)| index).collect();
+        let mut order = Vec::from_iter((0..=u16::MAX).take(self.gateways.len()).map(GatewayIndex));
         order.sort_by_key(|index| match &self.gateways[index.to_index()] {
             gateway @ Gateway { state: State::Disconnected { .. }, .. } => (
                 gateway.is_avoided,
@@ -439,8 +453,11 @@ impl GatewayPool {
         let mut schedule_update = |time| update_time = Some(update_time.unwrap_or(time).min(time));
         for rank in (0..=u16::MAX).take(self.gateways.len()) {
             let index = order.as_ref().map_or(GatewayIndex(rank), |order| order[usize::from(rank)]);
-            let gateway = &mut self.gateways[index.to_index()];
             let needs_connection = responsive_count + dialing_count < CONNECTION_COUNT;
+            if !needs_connection && index.to_index() >= self.dialed_count {
+                continue;
+            }
+            let gateway = &mut self.gateways[index.to_index()];
             let may_dial = needs_connection && (is_needed || gateway.failure_count == 0);
             match gateway.state {
                 State::Disconnected { redial_time } if may_dial => {
@@ -451,6 +468,7 @@ impl GatewayPool {
                     }
                     let stagger_end = now + compute_dial_stagger(gateway.round_trip);
                     gateway.state = State::Dialing { stagger_end };
+                    self.dialed_count = self.dialed_count.max(index.to_index() + 1);
                     actions.push(Action::Dial { gateway: index, endpoint: gateway.endpoint });
                     schedule_update(stagger_end);
                     dialing_count += 1;
@@ -498,7 +516,7 @@ impl GatewayPool {
     }
 
     pub fn get_next_timeout(&self) -> Option<Timestamp> {
-        let responsive_gateways = self.gateways.iter().filter(|gateway| gateway.is_responsive());
+        let responsive_gateways = self.get_dialed().iter().filter(|gateway| gateway.is_responsive());
         let expiries =
             responsive_gateways.filter_map(|gateway| gateway.detector.get_next_timeout());
         expiries.chain(self.update_time).min()

@@ -402,7 +402,7 @@ impl PipelineCore {
             self.connect_deadline = Timestamp(0);
             self.window_bytes = self.credits[gateway.to_index()].get_window_bytes();
             // Attempts stay on a suspected or degraded gateway for as long as no other one can take them.
-            for index in (0..=u16::MAX).take(self.pool.get_count()).map(GatewayIndex) {
+            for index in self.pool.iter_indexes() {
                 if self.pool.is_suspected(index) || self.pool.is_degraded(index, gateway) {
                     self.calls.requeue_attempts(index);
                 }
