@@ -1,11 +1,12 @@
 //! The one task that connects a [`crate::PipelineCore`] to sockets and a timer.
 //!
-//! Each step polls the sockets, then runs the core once under the lock, then writes. The timer is
+//! Each step polls the sockets that have woken it, then runs the core once under the lock, then writes. The timer is
 //! moved only to an earlier time, so the frames that postpone a timeout cost no timer operation.
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::UNIX_EPOCH;
 
 use lanecast_protocol::{ClusterConfig, Endpoint, Epoch, Response, Timestamp};
@@ -35,6 +36,22 @@ struct Link {
     state: LinkState,
     /// Whether the pipeline had connected before this dial. It then waits for a suspension to end.
     is_redial: bool,
+    /// Whether frames are queued that the socket has not accepted.
+    has_output: bool,
+    readiness: Arc<LinkReadiness>,
+}
+
+/// Marks one link for `poll_input`, and wakes the driver.
+struct LinkReadiness {
+    is_ready: AtomicBool,
+    driver: Waker,
+}
+
+impl Wake for LinkReadiness {
+    fn wake(self: Arc<Self>) {
+        self.is_ready.store(true, Ordering::SeqCst);
+        self.driver.wake_by_ref();
+    }
 }
 
 /// What happened on a link.
@@ -50,12 +67,12 @@ type LinkInputs = Vec<(GatewayIndex, LinkInput)>;
 impl Link {
     /// Advances the dial and reads the frames that have arrived. Returns whether the connection is
     /// still open.
-    fn poll_input(
-        &mut self,
-        context: &mut Context<'_>,
-        rejections: &mut RejectionTracker,
-        inputs: &mut LinkInputs,
-    ) -> bool {
+    fn poll_input(&mut self, rejections: &mut RejectionTracker, inputs: &mut LinkInputs) -> bool {
+        if !self.readiness.is_ready.swap(false, Ordering::SeqCst) {
+            return true;
+        }
+        let waker = Waker::from(self.readiness.clone());
+        let context = &mut Context::from_waker(&waker);
         for _ in 0..FRAME_COUNT_PER_STEP_MAX {
             let input = match &mut self.state {
                 LinkState::Dialing(dial) => match dial.as_mut().poll(context) {
@@ -64,6 +81,7 @@ impl Link {
                         rejections.record_connection(self.endpoint.node);
                         let connection = Box::new(connection);
                         self.state = LinkState::Connected { connection, is_write_blocked: false };
+                        self.has_output = true;
                         Ok(LinkInput::Connected(epoch))
                     }
                     Poll::Ready(Err(error)) => {
@@ -99,7 +117,7 @@ impl Link {
         let LinkState::Connected { connection, is_write_blocked } = &mut self.state else {
             return true;
         };
-        if !*is_write_blocked && connection.writer.get_queued_bytes() == 0 {
+        if !self.has_output {
             return true;
         }
         let flush = pin!(connection.writer.flush()).poll(context);
@@ -108,6 +126,7 @@ impl Link {
             return false;
         }
         let is_blocked = flush.is_pending();
+        self.has_output = is_blocked;
         if std::mem::replace(is_write_blocked, is_blocked) != is_blocked {
             inputs.push((self.gateway, LinkInput::WriteState { is_blocked }));
         }
@@ -223,7 +242,7 @@ impl Driver {
     }
 
     /// Returns whether a dial was started, which must be polled.
-    fn execute_actions(&mut self) -> bool {
+    fn execute_actions(&mut self, context: &Context<'_>) -> bool {
         let mut has_new_dial = false;
         for action in self.actions.drain(..) {
             match action {
@@ -231,7 +250,10 @@ impl Driver {
                     let dial =
                         Box::pin(Connection::open_for_pipeline(self.connector.clone(), endpoint));
                     let (state, is_redial) = (LinkState::Dialing(dial), self.epoch.is_some());
-                    self.links.push(Link { gateway, endpoint, state, is_redial });
+                    let driver = context.waker().clone();
+                    let readiness = Arc::new(LinkReadiness { is_ready: true.into(), driver });
+                    let has_output = false;
+                    self.links.push(Link { gateway, endpoint, state, is_redial, has_output, readiness });
                     has_new_dial = true;
                 }
                 Action::Send { gateway, mut request } => {
@@ -239,12 +261,12 @@ impl Driver {
                         request.set_wall_clock(UNIX_EPOCH.elapsed().unwrap_or_default());
                     }
                     let link = self.links.iter_mut().find(|link| link.gateway == gateway);
-                    let Some(LinkState::Connected { connection, .. }) =
-                        link.map(|link| &mut link.state)
+                    let Some(Link { state: LinkState::Connected { connection, .. }, has_output, .. }) = link
                     else {
                         unreachable!("the core sent to {gateway:?}, which is not connected");
                     };
                     connection.writer.queue_message(request);
+                    *has_output = true;
                 }
                 Action::Close { gateway } => self.links.retain(|link| link.gateway != gateway),
             }
@@ -266,13 +288,13 @@ impl Future for Driver {
         let mut has_timer_expired = driver.poll_timer(context);
         loop {
             driver.links.retain_mut(|link| {
-                link.poll_input(context, &mut driver.rejections, &mut driver.inputs)
+                link.poll_input(&mut driver.rejections, &mut driver.inputs)
             });
             let now = read_clock();
             let Ok(next_timeout) = driver.run_core(context, now, has_timer_expired) else {
                 return Poll::Ready(());
             };
-            let has_new_dial = driver.execute_actions();
+            let has_new_dial = driver.execute_actions(context);
             driver.links.retain_mut(|link| link.poll_output(context, &mut driver.inputs));
 
             has_timer_expired = false;
