@@ -253,7 +253,14 @@ impl Driver {
                     let driver = context.waker().clone();
                     let readiness = Arc::new(LinkReadiness { is_ready: true.into(), driver });
                     let has_output = false;
-                    self.links.push(Link { gateway, endpoint, state, is_redial, has_output, readiness });
+                    self.links.push(Link {
+                        gateway,
+                        endpoint,
+                        state,
+                        is_redial,
+                        has_output,
+                        readiness,
+                    });
                     has_new_dial = true;
                 }
                 Action::Send { gateway, mut request } => {
@@ -261,7 +268,11 @@ impl Driver {
                         request.set_wall_clock(UNIX_EPOCH.elapsed().unwrap_or_default());
                     }
                     let link = self.links.iter_mut().find(|link| link.gateway == gateway);
-                    let Some(Link { state: LinkState::Connected { connection, .. }, has_output, .. }) = link
+                    let Some(Link {
+                        state: LinkState::Connected { connection, .. },
+                        has_output,
+                        ..
+                    }) = link
                     else {
                         unreachable!("the core sent to {gateway:?}, which is not connected");
                     };
@@ -287,9 +298,9 @@ impl Future for Driver {
         let driver = self.get_mut();
         let mut has_timer_expired = driver.poll_timer(context);
         loop {
-            driver.links.retain_mut(|link| {
-                link.poll_input(&mut driver.rejections, &mut driver.inputs)
-            });
+            driver
+                .links
+                .retain_mut(|link| link.poll_input(&mut driver.rejections, &mut driver.inputs));
             let now = read_clock();
             let Ok(next_timeout) = driver.run_core(context, now, has_timer_expired) else {
                 return Poll::Ready(());

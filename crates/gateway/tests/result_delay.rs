@@ -38,7 +38,8 @@ impl Harness {
         let mut harness =
             Harness { gateway, now: Timestamp(0), session_count, round: 0, end: Position(0) };
         for index in 1..=session_count {
-            let identity = ClientIdentity { client_id: ClientId(index), home_region: "east".into() };
+            let identity =
+                ClientIdentity { client_id: ClientId(index), home_region: "east".into() };
             harness.run_step([Input::SessionOpened { session: SessionId(index.into()), identity }]);
         }
         let leaderships = vec![(LaneId(0), TERM)];
@@ -122,7 +123,8 @@ impl Harness {
 
 fn count_frames(outbox: Outbox) -> FrameCounts {
     let answers = outbox.responses.iter().filter_map(|(_, response)| response.as_answers());
-    let lengths = Vec::from_iter(answers.map(|(statuses, results)| (statuses.len(), results.len())));
+    let lengths =
+        Vec::from_iter(answers.map(|(statuses, results)| (statuses.len(), results.len())));
     [(1, 0), (0, 1), (1, 1)].map(|kind| lengths.iter().filter(|&&other| other == kind).count())
 }
 

@@ -14,7 +14,8 @@ use crate::column_batch::{Column, ColumnBatch};
 use crate::limits::BATCH_BYTES_MAX;
 use crate::zstd_frame::{compress_frame, decompress_frame};
 use crate::{
-    Batch, ColumnCompression, ColumnSelection, DecodeError, OperationColumn, PayloadSplit, Transaction,
+    Batch, ColumnCompression, ColumnSelection, DecodeError, OperationColumn, PayloadSplit,
+    Transaction,
 };
 
 const HEADER_BYTES: usize = 12;

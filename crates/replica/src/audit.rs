@@ -91,7 +91,14 @@ impl AuditLog {
         }
         let ReplicaOptions { is_trace_hashed, get_result_name, .. } = *options;
         let is_trace_hashed = is_trace_hashed && !is_apply_only;
-        Ok(AuditLog { trace, is_trace_hashed, is_apply_only, has_compressed_memos: false, history, get_result_name })
+        Ok(AuditLog {
+            trace,
+            is_trace_hashed,
+            is_apply_only,
+            has_compressed_memos: false,
+            history,
+            get_result_name,
+        })
     }
 
     /// Records that the new files continue a snapshot at `position`.
@@ -231,8 +238,14 @@ mod tests {
             Batch::from_iter([Transaction { client_id: ClientId(7), id: b"k", payload: b"" }]);
         for (position, result) in [(5, 0), (6, 3)] {
             let (first_position, results) = (Position(position), &[ResultCode(result)]);
-            let applied =
-                AppliedBatch { time: None, first_position, batch: &batch, is_whole: true, unjoined: None, results };
+            let applied = AppliedBatch {
+                time: None,
+                first_position,
+                batch: &batch,
+                is_whole: true,
+                unjoined: None,
+                results,
+            };
             log.record_batch(applied, || Timestamp(position * 10));
         }
         log.write_records().unwrap();

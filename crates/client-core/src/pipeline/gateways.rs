@@ -516,7 +516,8 @@ impl GatewayPool {
     }
 
     pub fn get_next_timeout(&self) -> Option<Timestamp> {
-        let responsive_gateways = self.get_dialed().iter().filter(|gateway| gateway.is_responsive());
+        let responsive_gateways =
+            self.get_dialed().iter().filter(|gateway| gateway.is_responsive());
         let expiries =
             responsive_gateways.filter_map(|gateway| gateway.detector.get_next_timeout());
         expiries.chain(self.update_time).min()

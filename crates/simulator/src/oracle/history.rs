@@ -26,7 +26,14 @@ impl Oracle {
             let ArchivedBatch { first_position, time, ref batch, ref results, .. } = *archived;
             self.check_applied_batch(
                 position,
-                AppliedBatch { first_position, time, batch, is_whole: true, unjoined: None, results },
+                AppliedBatch {
+                    first_position,
+                    time,
+                    batch,
+                    is_whole: true,
+                    unjoined: None,
+                    results,
+                },
             );
             let first = &self.get_order()[position.0 as usize];
             let is_same_entry = (first.round, first.entry.hash, Some(first.lane))

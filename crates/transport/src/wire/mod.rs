@@ -3,6 +3,7 @@
 mod connection;
 mod fork;
 mod frame;
+mod record_layer;
 mod resolver;
 mod socket;
 mod tls;
