@@ -66,6 +66,8 @@ pub struct Session {
     /// The client's wall clock at its last submission, if that agreed with the gateway's.
     pub unix_ms: Option<u64>,
     sent_at: Timestamp,
+    /// Whether its results wait for the next flush, because it has had its one frame of this round.
+    is_deferring_results: bool,
 }
 
 impl Session {
@@ -150,6 +152,7 @@ impl Sessions {
             cutoff: None,
             unix_ms: None,
             sent_at: Timestamp::default(),
+            is_deferring_results: false,
         };
         self.sessions.insert(id, session);
     }
@@ -239,7 +242,10 @@ impl Sessions {
     pub fn flush_results(&mut self, now: Timestamp, outbox: &mut Outbox) {
         for id in self.due_sessions.drain(..) {
             let session = self.sessions.get_mut(&id);
-            if let Some(session) = session.filter(|session| !session.answers.is_empty()) {
+            if let Some(session) = session
+                && !session.answers.is_empty()
+                && !session.is_deferring_results
+            {
                 session.send_answers(now, id, outbox);
             }
         }
@@ -283,8 +289,9 @@ impl Sessions {
             let is_due = session.answers.has_results()
                 || (has_credit_frame && is_waiting)
                 || (is_waiting && silence >= self.keepalive_delay + extra_delay);
-            let is_held =
-                may_hold && rank >= UNHELD_SESSION_COUNT && session.acknowledged_count > 0;
+            let has_one_frame = rank >= UNHELD_SESSION_COUNT && session.answers.has_statuses();
+            let is_held = has_one_frame && may_hold && session.acknowledged_count > 0;
+            session.is_deferring_results = has_one_frame && !may_hold;
             if is_due || (session.answers.has_statuses() && !is_held) {
                 session.send_answers(now, id, outbox);
             } else if session.answers.has_statuses() {

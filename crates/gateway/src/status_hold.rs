@@ -1,14 +1,15 @@
 //! Decides whether a round's statuses may wait for their results, so that both share a frame.
 //!
-//! A result is always sent at once, which would double the writes of a gateway with many small clients.
-//! Their statuses therefore wait, but only while the replicas are prompt; see `journal/result-delay.md`.
+//! Sending each answer at once would double the writes of a gateway with many small clients, so those get
+//! one frame per round. While the replicas are prompt, it leaves when the results arrive. Otherwise it
+//! leaves with the summary, and has the results that have arrived by then. See `journal/result-delay.md`.
 
 use std::time::Duration;
 
 use lanecast_protocol::{Position, Timestamp};
 
-/// The sessions with the most statuses in a round get them without a wait.
-pub const UNHELD_SESSION_COUNT: usize = 8;
+/// The sessions with the most statuses in a round get each answer at once.
+pub const UNHELD_SESSION_COUNT: usize = 4;
 
 pub struct StatusHold {
     duration_max: Duration,

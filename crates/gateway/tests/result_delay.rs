@@ -31,7 +31,7 @@ struct Harness {
 }
 
 impl Harness {
-    /// Returns a gateway whose last round had its results after `result_delay_us`.
+    /// Returns a gateway whose two rounds had their results after `result_delay_us`.
     fn new(session_count: u32, result_delay_us: u64) -> Harness {
         let config = Arc::new(ClusterConfig::from_toml(CLUSTER_FILE).unwrap());
         let gateway = Gateway::new(config.clone(), &config.nodes[0], 0, Timestamp(0));
@@ -46,6 +46,8 @@ impl Harness {
         let message =
             GatewayMessage::Leaderships { leaderships, is_disk_full: false, is_degraded: false };
         harness.send_message(Role::Lane, message);
+        harness.order_round();
+        harness.send_results(result_delay_us);
         harness.order_round();
         harness.send_results(result_delay_us);
         harness
@@ -130,32 +132,46 @@ fn count_frames(outbox: Outbox) -> FrameCounts {
 
 #[test]
 fn few_sessions_get_each_answer_at_once() {
-    let mut harness = Harness::new(8, 1000);
-    assert_eq!(harness.order_round(), [8, 0, 0]);
-    assert_eq!(harness.send_results(1000), [0, 8, 0]);
+    let mut harness = Harness::new(4, 1000);
+    assert_eq!(harness.order_round(), [4, 0, 0]);
+    assert_eq!(harness.send_results(1000), [0, 4, 0]);
 }
 
 #[test]
 fn further_sessions_get_status_and_result_in_one_frame() {
     let mut harness = Harness::new(20, 1000);
-    assert_eq!(harness.order_round(), [8, 0, 0]);
-    assert_eq!(harness.send_results(1000), [0, 8, 12]);
+    assert_eq!(harness.order_round(), [4, 0, 0]);
+    assert_eq!(harness.send_results(1000), [0, 4, 16]);
 }
 
 #[test]
 fn status_waits_for_half_a_round_at_most() {
     let mut harness = Harness::new(20, 1000);
-    assert_eq!(harness.order_round(), [8, 0, 0]);
+    assert_eq!(harness.order_round(), [4, 0, 0]);
     let deadline = harness.gateway.get_next_poll();
     assert_eq!(deadline.0 - harness.now.0, 4000);
     harness.now = deadline;
-    assert_eq!(count_frames(harness.run_step([])), [12, 0, 0]);
+    assert_eq!(count_frames(harness.run_step([])), [16, 0, 0]);
     assert_eq!(harness.send_results(5000), [0, 20, 0]);
 }
 
 #[test]
-fn status_does_not_wait_for_replicas_that_were_late() {
+fn results_stop_waiting_once_the_replicas_are_prompt_again() {
     let mut harness = Harness::new(20, 5000);
-    assert_eq!(harness.order_round(), [20, 0, 0]);
-    assert_eq!(harness.order_round(), [20, 0, 0]);
+    harness.order_round();
+    assert_eq!(harness.send_results(1000), [0, 4, 0]);
+    assert_eq!(harness.order_round(), [4, 0, 16]);
+    assert_eq!(harness.send_results(1000), [0, 20, 0]);
+    assert_eq!(harness.order_round(), [4, 0, 0]);
+    assert_eq!(harness.send_results(1000), [0, 4, 16]);
+}
+
+#[test]
+fn late_result_waits_only_for_the_next_flush() {
+    let mut harness = Harness::new(20, 5000);
+    assert_eq!(harness.order_round(), [4, 0, 16]);
+    assert_eq!(harness.send_results(5000), [0, 4, 0]);
+    harness.now = harness.gateway.get_next_poll();
+    assert_eq!(harness.now.0, harness.round * 8000 + 10_000);
+    assert_eq!(count_frames(harness.run_step([])), [0, 16, 0]);
 }

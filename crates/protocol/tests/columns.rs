@@ -137,6 +137,20 @@ fn only_a_column_that_saves_enough_is_compressed() {
 }
 
 #[test]
+fn visiting_yields_the_transactions_of_every_format() {
+    let batch = build_batch(&[b"\x01abmemo", b"", &[1; 2000], b"?", b"\x01ab"]);
+    let [plain, compressed] =
+        [usize::MAX, 1].map(|saving_bytes| StoredBatch::split(&batch, SPLIT, saving_bytes));
+    assert!(!plain.has_compressed_memos() && compressed.has_compressed_memos());
+    let rows = [batch.clone().into(), StoredBatch::compress(&batch, usize::MAX).unwrap()];
+    for stored in [plain, compressed].into_iter().chain(rows) {
+        let mut visited = lanecast_protocol::BatchBuilder::default();
+        stored.visit_transactions(|transaction| visited.push(transaction));
+        assert_eq!(visited.take_batch(), batch, "{stored:?}");
+    }
+}
+
+#[test]
 fn every_flipped_bit_invalidates_a_whole_entry() {
     for entry in SAVINGS.map(build_repetitive_entry) {
         for (bit_index, bytes) in iterate_bit_flips(entry.batch.as_bytes()) {
