@@ -110,6 +110,8 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 
 - [Reaching 1 million transactions per second](peak-load.md)
 - [The cost of a round](round-cost.md)
+- [The cost of a transaction and of a frame](transaction-cost.md)
+- [From the acknowledgement to the result](result-delay.md)
 - [The replica's cost per transaction and per round](replica-cost.md)
 - [Many processes on one machine](many-processes.md)
 - [Peak load on separate machines](separate-machines.md)
