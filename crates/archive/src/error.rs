@@ -16,16 +16,38 @@ pub enum ArchiveError {
     /// The segment, or a block that it lists, is missing or is not what the chain requires.
     #[error("{} is invalid: {cause}", crate::names::format_segment_name(*sequence))]
     InvalidSegment { sequence: u64, cause: String },
-    /// An invalid segment or block holds the requested position, and none from `end` on.
+    /// The manifest, or a part that it lists, is missing or damaged.
+    #[error("{} is invalid: {cause}", crate::names::format_manifest_name(*number))]
+    InvalidCheckpoint { number: u64, cause: String },
+    /// A pruned or invalid segment or block holds the requested position, and none from `end` on.
     #[error("{cause}")]
     InvalidRange { end: Position, cause: Box<ArchiveError> },
     #[error("the archive ends at position={end}, and does not hold position={position}")]
     PositionNotArchived { position: Position, end: Position },
+    #[error("the archive is pruned below position={start}, and does not hold position={position}")]
+    PositionPruned { position: Position, start: Position },
 }
 
 impl ArchiveError {
     pub(crate) fn new_invalid_segment(sequence: u64, cause: impl ToString) -> ArchiveError {
         ArchiveError::InvalidSegment { sequence, cause: cause.to_string() }
+    }
+
+    pub(crate) fn new_invalid_checkpoint(number: u64, cause: impl ToString) -> ArchiveError {
+        ArchiveError::InvalidCheckpoint { number, cause: cause.to_string() }
+    }
+
+    /// Returns whether a segment or block is missing or invalid, which a pruned one seems to be too.
+    pub(crate) fn is_damage(&self) -> bool {
+        matches!(self, ArchiveError::InvalidSegment { .. } | ArchiveError::InvalidRange { .. })
+    }
+
+    /// Returns whether a read has failed because its position is pruned.
+    pub fn is_pruned(&self) -> bool {
+        match self {
+            ArchiveError::InvalidRange { cause, .. } => cause.is_pruned(),
+            error => matches!(error, ArchiveError::PositionPruned { .. }),
+        }
     }
 
     pub(crate) fn new_store_failure(

@@ -2,17 +2,22 @@
 //!
 //! *Blocks* hold the transactions, and are named by their content, so any number of writers can
 //! upload them in parallel. *Segments* are small, numbered and hash-chained, and list the blocks.
-//! A segment is created only if its number is unused, so the chain never forks. See
-//! `docs/storage.md`.
+//! A segment is created only if its number is unused, so the chain never forks. *Checkpoints* hold what
+//! a replay through one segment gives, so that earlier history need not be read or kept. See `docs/storage.md`.
 
 mod block;
+mod checkpoint;
+mod checkpoint_store;
 mod codec;
 mod error;
 #[cfg(feature = "io")]
 mod location;
 mod names;
+mod prune;
+mod replay;
 mod request;
 mod restore;
+mod rollback;
 mod scan;
 mod segment;
 mod store;
@@ -24,13 +29,17 @@ mod verify;
 mod worker;
 
 pub use block::{ArchivedBatch, BlockReference, decode_block, encode_block};
+pub use checkpoint::{Checkpoint, CheckpointChain, PART_BYTES_MAX, Part, PartKind};
+pub use checkpoint_store::CheckpointPlan;
 pub use error::{ArchiveError, FormatError};
 pub use object_store;
+pub use prune::{ArchiveStart, PruneOutcome};
+pub use replay::{Replay, check_sample};
 pub use request::{ArchiveReply, ArchiveRequest, BlockContents};
 pub use scan::{ScanItem, SegmentCheck};
 pub use segment::{SEGMENT_BLOCK_COUNT_MAX, Segment, SegmentContents, SegmentEnd};
 pub use store::Archive;
-pub use verify::{Verification, VerifyOptions, check_sample, verify_archive};
+pub use verify::{Verification, VerifyOptions, verify_archive};
 #[cfg(feature = "io")]
 pub use worker::{ArchiveWorker, list_variables};
 

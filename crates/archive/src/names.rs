@@ -1,11 +1,13 @@
-//! The paths of segments and blocks within the archive.
+//! The paths of objects within the archive.
 //!
 //! A directory holds a limited number of names, such as about 6 million on ext4. An object whose
 //! sequence number or first position is below `FLAT_NUMBER_END` is directly in `segments/` or
 //! `blocks/`, and any other in a subdirectory. Earlier releases wrote only flat names, so a reader
 //! tries each name of an object, in the order in which a writer does.
 
-use crate::BlockReference;
+use lanecast_protocol::Position;
+
+use crate::{BlockReference, Part};
 
 /// It is also the count of numbers that share a subdirectory.
 const FLAT_NUMBER_END: u64 = 1_000_000;
@@ -13,6 +15,9 @@ const FLAT_NUMBER_END: u64 = 1_000_000;
 const BLOCK_TREE_COUNT: u8 = 8;
 /// Its paths sort before all flat names.
 pub(crate) const SEGMENT_TREE: &str = "segments/0";
+pub(crate) const MANIFEST_TREE: &str = "checkpoints/manifests";
+pub(crate) const PART_TREE: &str = "checkpoints/parts";
+pub(crate) const START_TREE: &str = "checkpoints/start";
 
 fn format_nested_name(tree: &str, number: u64, file_name: &str) -> String {
     let digits = format!("{number:020}");
@@ -39,6 +44,32 @@ pub(crate) fn format_segment_name(sequence: u64) -> String {
 pub(crate) fn parse_segment_name(name: &str) -> Option<u64> {
     let sequence = name.rsplit('/').next()?.parse().ok()?;
     list_segment_names(sequence).iter().any(|candidate| candidate == name).then_some(sequence)
+}
+
+/// Returns the path at which a rollback keeps the segment `bytes`.
+pub(crate) fn format_discarded_name(sequence: u64, bytes: &[u8]) -> String {
+    format!("discarded/{sequence:020}-{}", hex::encode(&blake3::hash(bytes).as_bytes()[..16]))
+}
+
+/// Returns the first position of the block at `name`.
+pub(crate) fn parse_block_position(name: &str) -> Option<Position> {
+    name.rsplit('/').next()?.split_once('-')?.0.parse().ok().map(Position)
+}
+
+pub(crate) fn format_manifest_name(number: u64) -> String {
+    format!("{MANIFEST_TREE}/{number:020}")
+}
+
+/// Returns the number of the checkpoint for which the part at `name` was written.
+pub(crate) fn parse_part_number(name: &str) -> Option<u64> {
+    name.rsplit('/').nth(1)?.parse().ok()
+}
+
+impl Part {
+    /// Returns the part's path within the archive.
+    pub fn format_name(&self) -> String {
+        format!("{PART_TREE}/{:020}/{}", self.number, hex::encode(&self.hash[..16]))
+    }
 }
 
 impl BlockReference {

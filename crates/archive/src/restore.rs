@@ -1,6 +1,6 @@
 //! The segments with which a cluster continues its archive after a restore or a forced recovery.
 //!
-//! They have no block. Each has the ID of its epoch as `generation_id`, as every later segment does. A
+//! Only that of a rollback has blocks. Each has the ID of its epoch as `generation_id`, as every later segment does. A
 //! replica uses no head with an ID that its cluster file lacks, so earlier processes append nothing.
 //!
 //! - A *restore segment* fixes the position from which a restore from the archive continues, and the
@@ -134,9 +134,11 @@ impl Archive {
             |segment: &Segment| config.find_restores_through(segment.contents.generation_id);
         // Nothing relates the order to `config` from the first epoch on that `config` lacks.
         let mut count = head.sequence + 1;
+        // The first segment of a pruned archive has had blocks, so it is no fence.
+        let first_sequence = self.read_archive_start().await?.map_or(0, |start| start.sequence);
         if find_restores(head).is_none() {
             let mut high = head.sequence;
-            count = 0;
+            count = first_sequence;
             while count < high {
                 let middle = count.midpoint(high);
                 match find_restores(&read_segment(middle).await?) {
@@ -145,10 +147,11 @@ impl Archive {
                 }
             }
         }
-        for sequence in (0..count).rev() {
+        for sequence in (first_sequence..count).rev() {
             let segment = read_segment(sequence).await?;
             if let Some(restores) = find_restores(&segment)
-                && (sequence == 0 || !segment.is_fence(&read_segment(sequence - 1).await?))
+                && (sequence == first_sequence
+                    || !segment.is_fence(&read_segment(sequence - 1).await?))
             {
                 return Ok(config.find_first_lost_position(restores, segment.get_end_position()));
             }

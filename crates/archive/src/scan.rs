@@ -30,19 +30,23 @@ pub struct SegmentCheck {
     pub last_intact: Option<Arc<Segment>>,
     /// The size of the blocks that were read.
     pub byte_count: usize,
-    /// Why the check has ended early.
+    /// The first segment that has its blocks, if the check has ended early at a pruned one.
+    pub unpruned_sequence: Option<u64>,
+    /// Why it has ended early otherwise.
     pub error: Option<ArchiveError>,
 }
 
 impl Archive {
-    /// Returns the first `segment_count` segments, each checked against its predecessor, and their
-    /// blocks. A read that a server fails is repeated for some minutes.
+    /// Returns the segments after `previous` and below `segment_count`, each checked against its predecessor, and
+    /// their blocks. A read that a server fails is repeated for some minutes.
     pub fn scan_segments(
         &self,
         cluster_id: ClusterId,
+        previous: Option<Arc<Segment>>,
         segment_count: u64,
     ) -> impl Stream<Item = Result<ScanItem, ArchiveError>> {
-        self.scan_range(cluster_id, None, 0..segment_count, !self.is_directory())
+        let first_sequence = previous.as_ref().map_or(0, |previous| previous.sequence + 1);
+        self.scan_range(cluster_id, previous, first_sequence..segment_count, !self.is_directory())
     }
 
     /// Reads and checks the segments `sequences` and all their blocks. The first must follow `previous`
@@ -54,6 +58,7 @@ impl Archive {
         sequences: Range<u64>,
         bytes_max: usize,
     ) -> SegmentCheck {
+        let first_sequence = sequences.start;
         let (mut items, mut check) = (
             pin!(self.scan_range(cluster_id, previous, sequences, false)),
             SegmentCheck::default(),
@@ -65,6 +70,15 @@ impl Archive {
                     check.byte_count +=
                         batches.iter().map(ArchivedBatch::get_encoded_bytes).sum::<usize>();
                     (segment, batches.last().map_or(Position(0), ArchivedBatch::get_end_position))
+                }
+                Err(error) if error.is_damage() => {
+                    match self.read_archive_start().await {
+                        Ok(Some(start)) if first_sequence <= start.sequence => {
+                            check.unpruned_sequence = Some(start.sequence + 1);
+                        }
+                        result => check.error = result.err().or(Some(error)),
+                    }
+                    break;
                 }
                 Err(error) => return SegmentCheck { error: Some(error), ..check },
             };
@@ -85,7 +99,9 @@ impl Archive {
         index: LogIndex,
         head: &Segment,
     ) -> Result<u64, ArchiveError> {
-        let (mut low, mut high, mut step) = (0, head.sequence, 1u64);
+        let first_sequence = self.read_archive_start().await?.map_or(0, |start| start.sequence);
+        let (mut low, mut high, mut step) =
+            (first_sequence.min(head.sequence), head.sequence, 1u64);
         while low < high {
             let sequence = high.saturating_sub(step).max(low.midpoint(high));
             step = step.saturating_mul(2);

@@ -2,9 +2,10 @@
 //!
 //! Invariants:
 //! - A segment is written only after its blocks are durable, only if its number is unused, and only
-//!   while they and its predecessor are in the store. Nothing is ever deleted, or replaced with other bytes.
+//!   while they and its predecessor are in the store. Only a prune and a rollback delete or replace objects.
 //! - A segment that [`Archive::read_head`] returns is durable.
 
+use std::collections::BTreeSet;
 #[cfg(feature = "io")]
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -133,7 +134,14 @@ impl Archive {
     ) -> Result<Option<Arc<Segment>>, ArchiveError> {
         let (cluster_id, sequence) = (segment.cluster_id, segment.sequence);
         let previous = match sequence.checked_sub(1) {
-            Some(sequence) => Some(self.read_segment(Some(cluster_id), sequence).await?),
+            Some(sequence) => match self.read_segment(Some(cluster_id), sequence).await {
+                Err(ArchiveError::InvalidSegment { .. })
+                    if self.is_segment_pruned(sequence).await? =>
+                {
+                    return self.read_head(cluster_id, None).await;
+                }
+                result => Some(result?),
+            },
             None => None,
         };
         (segment.check_link(previous.as_ref()))
@@ -144,6 +152,10 @@ impl Archive {
             && self.create_object(&names[0], segment.encode()).await?
         {
             self.sync_directories(&list_nested_names(names)).await?;
+            // A prune may have freed the number since the predecessor was read.
+            if self.is_segment_pruned(sequence).await? {
+                return self.read_head(cluster_id, None).await;
+            }
             return Ok(Some(segment));
         }
         let head = self.read_head(cluster_id, previous.as_ref()).await?;
@@ -167,8 +179,27 @@ impl Archive {
         self.sync_directories(&list_nested_names(names)).await
     }
 
-    /// Returns the last segment. Fails if the earlier head `known` is no longer in the archive.
+    /// Returns the last segment. Fails if the earlier head `known` is neither in the archive nor pruned.
     pub async fn read_head(
+        &self,
+        cluster_id: ClusterId,
+        known: Option<&Segment>,
+    ) -> Result<Option<Arc<Segment>>, ArchiveError> {
+        match (self.read_head_after(cluster_id, known).await, known) {
+            (Err(ArchiveError::InvalidSegment { .. }), Some(known))
+                if self.is_segment_pruned(known.sequence).await? =>
+            {
+                self.read_head_after(cluster_id, None).await
+            }
+            (result, _) => result,
+        }
+    }
+
+    async fn is_segment_pruned(&self, sequence: u64) -> Result<bool, ArchiveError> {
+        Ok(self.read_archive_start().await?.is_some_and(|start| sequence < start.sequence))
+    }
+
+    async fn read_head_after(
         &self,
         cluster_id: ClusterId,
         known: Option<&Segment>,
@@ -200,13 +231,33 @@ impl Archive {
         head: &Segment,
         hint: Arc<Segment>,
     ) -> Result<Arc<Segment>, ArchiveError> {
-        let (mut low, mut high, mut candidate) = (0, head.sequence + 1, hint);
+        match self.search_segment(0, position, head, hint.clone()).await {
+            Err(error) if error.is_damage() => match self.read_archive_start().await? {
+                Some(start) if position < start.position => {
+                    Err(start.describe_pruned_position(position))
+                }
+                Some(start) => self.search_segment(start.sequence + 1, position, head, hint).await,
+                None => Err(error),
+            },
+            result => result,
+        }
+    }
+
+    /// Reads no segment before `first_sequence`.
+    async fn search_segment(
+        &self,
+        first_sequence: u64,
+        position: Position,
+        head: &Segment,
+        hint: Arc<Segment>,
+    ) -> Result<Arc<Segment>, ArchiveError> {
+        let (mut low, mut high, mut candidate) = (first_sequence, head.sequence + 1, hint);
         let (mut end, mut failure) = (head.get_end_position(), None);
         while candidate.find_block(position).is_none() {
             if position < candidate.first_position {
                 (high, end) = (high.min(candidate.sequence), candidate.first_position);
             } else {
-                low = candidate.sequence + 1;
+                low = low.max(candidate.sequence + 1);
             }
             if low >= high {
                 return Err(match failure.filter(|_| position < end) {
@@ -254,11 +305,18 @@ impl Archive {
         reference: &BlockReference,
     ) -> Result<Vec<ArchivedBatch>, ArchiveError> {
         let name = reference.format_name();
-        (self.read_first_object(&reference.list_names(), BLOCK_BYTES_MAX).await?)
-            .and_then(|bytes| decode_block(segment.cluster_id, reference, bytes))
-            .map_err(|cause| {
+        let object = self.read_first_object(&reference.list_names(), BLOCK_BYTES_MAX).await?;
+        if object == Err(FormatError::Missing)
+            && let Some(start) = self.read_archive_start().await?
+            && reference.first_position < start.position
+        {
+            return Err(start.describe_pruned_position(reference.first_position));
+        }
+        object.and_then(|bytes| decode_block(segment.cluster_id, reference, bytes)).map_err(
+            |cause| {
                 ArchiveError::new_invalid_segment(segment.sequence, format!("in {name}, {cause}"))
-            })
+            },
+        )
     }
 
     /// Reads and checks a segment, which must be of the cluster `cluster_id` if that is given.
@@ -280,6 +338,11 @@ impl Archive {
     /// Returns the sequence number after the highest one in use, even if a lower one is missing.
     pub async fn count_segments(&self) -> Result<u64, ArchiveError> {
         let mut count = self.probe_segment_count(0).await?;
+        if count == 0
+            && let Some(start) = self.read_archive_start().await?
+        {
+            count = self.probe_segment_count(start.sequence).await?;
+        }
         for (prefix, offset) in
             ["segments", SEGMENT_TREE].into_iter().zip(format_segment_names(count))
         {
@@ -315,7 +378,7 @@ impl Archive {
         Ok(low)
     }
 
-    async fn has_segment(&self, sequence: u64) -> Result<bool, ArchiveError> {
+    pub(crate) async fn has_segment(&self, sequence: u64) -> Result<bool, ArchiveError> {
         Ok(self.find_name(&list_segment_names(sequence)).await?.is_some())
     }
 
@@ -367,13 +430,49 @@ impl Archive {
         Ok(Ok(object.bytes().await?))
     }
 
-    async fn upload_object(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
+    pub(crate) async fn upload_object(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
         let path = Path::from(name);
         let upload = self.upload_store.put(&path, bytes.into());
         #[cfg(feature = "io")]
         let upload = self.upload_timeout.run_upload(name, upload);
         upload.await?;
         Ok(())
+    }
+
+    /// Returns the paths of all objects below `tree`.
+    pub(crate) async fn list_names(&self, tree: &str) -> Result<BTreeSet<String>, ArchiveError> {
+        let objects = self.store.list(Some(&tree.into()));
+        Ok(objects.map_ok(|object| object.location.into()).try_collect().await?)
+    }
+
+    /// A missing object is no error.
+    pub(crate) async fn delete_object(&self, name: &str) -> Result<(), ArchiveError> {
+        let delete = || async {
+            match self.store.delete(&Path::from(name)).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(()),
+                result => Ok(result?),
+            }
+        };
+        self.retry_request(delete).await
+    }
+
+    /// Removes the subdirectories that the deletion of `names` has emptied, if they precede that of `later_name`.
+    /// No writer uses those any more.
+    #[cfg_attr(not(feature = "io"), expect(unused_variables))]
+    pub(crate) fn remove_empty_directories(
+        &self,
+        names: &BTreeSet<String>,
+        later_name: Option<&String>,
+    ) {
+        #[cfg(feature = "io")]
+        if let Some((root, later_name)) = self.directory.as_ref().zip(later_name) {
+            let parents = names.iter().filter_map(|name| Some(name.rsplit_once('/')?.0));
+            let parents = parents.filter(|parent| parent.contains('/') && *parent < &**later_name);
+            for parent in BTreeSet::from_iter(parents) {
+                // It fails if the directory has files.
+                _ = std::fs::remove_dir(root.join(parent));
+            }
+        }
     }
 
     /// Returns false, and writes nothing, if `name` exists.
@@ -395,13 +494,12 @@ impl Archive {
     /// Syncs the directories that lead to the files `names`. A file or directory is visible once its
     /// writer has linked it, but durable only after a sync of its parent, which that writer may never reach.
     #[cfg_attr(not(feature = "io"), expect(unused_variables))]
-    async fn sync_directories(&self, names: &[String]) -> Result<(), ArchiveError> {
+    pub(crate) async fn sync_directories(&self, names: &[String]) -> Result<(), ArchiveError> {
         #[cfg(feature = "io")]
         if let Some(root) = self.directory.clone().filter(|_| !names.is_empty()) {
             let parents =
                 names.iter().flat_map(|name| name.match_indices('/').map(|(end, _)| &name[..end]));
-            let paths =
-                std::collections::BTreeSet::from_iter(parents.map(|parent| root.join(parent)));
+            let paths = BTreeSet::from_iter(parents.map(|parent| root.join(parent)));
             // The nested path of a segment that an earlier release wrote does not exist.
             let sync_path = |path: &PathBuf| match std::fs::File::open(path) {
                 Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),

@@ -1,4 +1,4 @@
-//! The archive's segments and blocks. Their hashes are recomputed, so that the parsers are reached.
+//! The archive's segments, blocks and checkpoints. Their hashes are recomputed, so that the parsers are reached.
 
 use bytes::Bytes;
 use lanecast_archive::*;
@@ -88,5 +88,38 @@ pub fn build_segment_seeds() -> Vec<Vec<u8>> {
         ..Default::default()
     };
     let object = Segment::new(CLUSTER_ID, None, contents).encode();
+    vec![object[..object.len() - size_of::<ObjectHash>()].to_vec()]
+}
+
+/// The input is a checkpoint's manifest without its hash.
+pub fn check_checkpoint(input: &[u8]) -> bool {
+    let object = Bytes::from([input, blake3::hash(input).as_bytes()].concat());
+    let Ok(checkpoint) = Checkpoint::decode(CLUSTER_ID, object) else { return false };
+    assert_eq!(
+        Checkpoint::decode(CLUSTER_ID, checkpoint.encode(CLUSTER_ID)).as_ref(),
+        Ok(&checkpoint)
+    );
+    for part in &checkpoint.parts {
+        if let PartKind::Statements { file_name } = &part.kind {
+            assert_eq!(std::path::Path::new(file_name).file_name(), Some(file_name.as_ref()));
+        }
+    }
+    true
+}
+
+pub fn build_checkpoint_seeds() -> Vec<Vec<u8>> {
+    let kinds = [
+        PartKind::State,
+        PartKind::Ids { lane: LaneId(1), last_hour: Some(IdHour(9)) },
+        PartKind::Statements { file_name: "0.full".to_owned() },
+    ];
+    let checkpoint = Checkpoint {
+        number: 1,
+        previous: Some((0, [2; 32])),
+        last_result_records: vec![(3, 1)],
+        parts: kinds.map(|kind| Part::new(1, kind, b"part")).into(),
+        ..Default::default()
+    };
+    let object = checkpoint.encode(CLUSTER_ID);
     vec![object[..object.len() - size_of::<ObjectHash>()].to_vec()]
 }

@@ -48,6 +48,7 @@ macro_rules! define_targets {
 
 define_targets! {
     archive_block: archive::check_block, archive::build_block_seeds;
+    archive_checkpoint: archive::check_checkpoint, archive::build_checkpoint_seeds;
     archive_segment: archive::check_segment, archive::build_segment_seeds;
     batch: protocol::check_batch, protocol::build_batch_seeds;
     certificate: transport::check_certificate, transport::build_certificate_seeds;

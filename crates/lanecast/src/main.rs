@@ -48,6 +48,9 @@ enum Command {
     /// Move lane members to other nodes, or recover lanes that have lost their majority.
     #[command(subcommand)]
     Lane(commands::operator::lane::Command),
+    /// Write a checkpoint into the archive, or prune the history before one.
+    #[command(subcommand)]
+    Archive(commands::operator::archive::Command),
     /// Continue the whole cluster from a backup, in a new epoch.
     Restore(commands::operator::restore::Arguments),
     /// Show the rule versions of the state machines, or activate new ones.
@@ -103,6 +106,7 @@ fn main() -> ExitCode {
         Command::Certificate(command) => commands::operator::certificate::run_command(command),
         Command::Lane(command) => commands::operator::lane::run_command(command),
         Command::Authority(command) => commands::operator::authority::run_command(command),
+        Command::Archive(command) => commands::operator::archive::run_command(command),
         Command::Restore(arguments) => commands::operator::restore::run_command(arguments),
         Command::Upgrade(command) => commands::upgrade::run_command(command),
         Command::Local(arguments) => commands::local::run_command(arguments),

@@ -1,7 +1,7 @@
 //! Builds a node's data directory from the archive.
 //!
 //! A lane node gets an ID index with every archived ID of its lanes, and for each lane a log that is
-//! trimmed through the restore's segment. A replica gets no state: it replays the archive when it starts.
+//! trimmed through the restore's segment. A replica gets no state: it loads a checkpoint and replays the rest when it starts.
 //!
 //! While a lane node's directory is incomplete it holds a marker. The node then refuses to start, and
 //! the next restore discards the files. No directory that has a term or a snapshot is ever changed.
@@ -11,7 +11,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use lanecast_archive::{ArchivedBatch, Segment};
+use lanecast_archive::{ArchivedBatch, Checkpoint, Segment};
 use lanecast_lane::{IdStore, LaneRecovery};
 use lanecast_protocol::{
     ClusterConfig, CommittedTotals, ControlRecord, ControlState, Generation, IdHasher, Incarnation,
@@ -20,8 +20,8 @@ use lanecast_protocol::{
 };
 use lanecast_storage::disk::{Disk, SystemDisk};
 use lanecast_storage::{
-    DataDirectory, DataDirectoryError, GenerationFile, GenerationRecord, NodeIdentity,
-    RESTORE_MARKER_NAME,
+    DataDirectory, DataDirectoryError, GenerationFile, GenerationRecord, ID_INDEX_DIRECTORY_NAME,
+    IdIndexLoader, NodeIdentity, RESTORE_MARKER_NAME,
 };
 
 use crate::lane_recovery::replay_directory;
@@ -82,25 +82,44 @@ impl<'a> RestoreTarget<'a> {
         if has_data { Err(StorageError::UsedDirectory(self.path.clone())) } else { Ok(()) }
     }
 
-    /// Replaces the directory's files, to continue after `segment`, which starts a generation. Returns
-    /// what remains to be done for a lane node.
-    pub fn begin_restore(
+    /// Replaces the files of a node without lanes, to continue after `segment`, which starts a generation.
+    pub fn restore_replica(self, segment: &Segment) -> Result<(), StorageError> {
+        let _marker = self.clear_directory()?;
+        self.finish_directory(segment)
+    }
+
+    /// Replaces the files of a lane node, to continue after `segment`, which starts a generation. If the restore starts
+    /// at a `checkpoint`, `load_ids` writes its IDs. Returns what remains to be done.
+    pub fn begin_restore<E: From<StorageError>>(
         self,
         segment: &'a Segment,
-    ) -> Result<Option<LaneRestore<'a>>, StorageError> {
-        self.check_unused()?;
-        SystemDisk.create_directory(&self.path).map_err(|error| self.add_path(error))?;
-        let marker = self.lock_marker()?;
-        let paths = DataDirectory::list_stored_paths(&self.path)?;
-        self.remove_paths(&paths).map_err(|error| self.add_path(error))?;
-        DataDirectory::initialize(&self.path, self.get_identity())?;
-        if !self.node.roles.contains(&Role::Lane) {
-            return self.finish_directory(segment).map(|()| None);
+        checkpoint: Option<&Checkpoint>,
+        load_ids: impl FnOnce(&IdIndexLoader) -> Result<(), E>,
+    ) -> Result<LaneRestore<'a>, E> {
+        let marker = self.clear_directory()?;
+        let mut options = StorageOptions::for_system_disk(&self.path, self.id_hash_key)?;
+        let hasher = options.hasher;
+        if let Some(&Checkpoint { number, key_check, .. }) = checkpoint {
+            if key_check != hasher.compute_key_check() {
+                let message = format!("checkpoint={number} has another id-hash-key than this node");
+                return Err(self.add_path(io::Error::other(message)).into());
+            }
+            let path = self.path.join(ID_INDEX_DIRECTORY_NAME);
+            let loader = IdIndexLoader::create(
+                &path,
+                self.config.cluster_id,
+                options.id_index,
+                options.disk.clone(),
+            )
+            .map_err(StorageError::from)?;
+            load_ids(&loader)?;
+            loader.finish_load(key_check).map_err(StorageError::from)?;
         }
-        let hasher = StorageOptions::for_system_disk(&self.path, self.id_hash_key)?.hasher;
-        let (storage, recovery) = self.replay_directory()?;
-        let control = ControlState::default();
-        Ok(Some(LaneRestore {
+        // No sync of a running log competes for the disk.
+        options.id_index.write_records_per_second_min = u32::MAX;
+        let (storage, recovery) = replay_directory(self.config, self.node.id, &options, false)?;
+        let control = checkpoint.map(|checkpoint| checkpoint.control.clone()).unwrap_or_default();
+        Ok(LaneRestore {
             target: self,
             segment,
             storage,
@@ -108,7 +127,18 @@ impl<'a> RestoreTarget<'a> {
             hasher,
             control,
             _marker: marker,
-        }))
+        })
+    }
+
+    /// Returns the locked marker of the directory, which is otherwise as `init` writes it.
+    fn clear_directory(&self) -> Result<File, StorageError> {
+        self.check_unused()?;
+        SystemDisk.create_directory(&self.path).map_err(|error| self.add_path(error))?;
+        let marker = self.lock_marker()?;
+        let paths = DataDirectory::list_stored_paths(&self.path)?;
+        self.remove_paths(&paths).map_err(|error| self.add_path(error))?;
+        DataDirectory::initialize(&self.path, self.get_identity())?;
+        Ok(marker)
     }
 
     /// The marker is durable first.

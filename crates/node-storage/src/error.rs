@@ -93,6 +93,7 @@ impl StorageError {
             | StorageError::DataDirectory(DataDirectoryError::Wal(WalError::OutOfSpace {
                 ..
             }))
+            | StorageError::Replica(ReplicaError::CheckpointRequested)
             | StorageError::IdIndex(IdIndexError::Corrupt { .. }) => true,
             StorageError::IdIndex(IdIndexError::Io { cause, .. }) => is_full(cause.kind()),
             StorageError::Replica(ReplicaError::File { source, .. }) => is_full(source.kind()),

@@ -12,6 +12,8 @@ pub enum ReplicaError {
     Locked(PathBuf),
     #[error("cannot access {}", path.display())]
     File { path: PathBuf, source: io::Error },
+    #[error("the replica loads a checkpoint of the archive at its next start")]
+    CheckpointRequested,
     #[error("cannot start the replica's async runtime")]
     Runtime(#[source] io::Error),
     #[error("cannot start a thread of the replica")]

@@ -35,5 +35,7 @@ pub use forwarder::Forwarder;
 pub use replica::timers::TimerOutcome;
 pub use replica::{Replica, ReplicaHost};
 pub use role_core::{Relay, ReplicaCompletion, ReplicaEffects};
-pub use snapshot::{DiskCompletion, DiskTask, SnapshotOptions, SnapshotStore};
+pub use snapshot::{
+    DiskCompletion, DiskTask, ResultRecorder, SnapshotImport, SnapshotOptions, SnapshotStore,
+};
 pub use stream::StreamCursor;

@@ -106,13 +106,17 @@ impl ResultLog {
         ResultLog { recomputed_blocks: Some(Vec::new()), ..ResultLog::new(self.file.clone()) }
     }
 
+    pub fn take_recomputed_blocks(&mut self) -> impl Iterator<Item = (u64, Vec<u8>)> {
+        self.recomputed_blocks.iter_mut().flat_map(std::mem::take)
+    }
+
     /// Takes the new blocks of `recomputed`, and stores those that are missing or damaged here. Returns
     /// the index of a block that is intact here and differs, if there is one.
     pub fn store_recomputed_blocks(
         &mut self,
         recomputed: &mut ResultLog,
     ) -> io::Result<Option<u64>> {
-        for (index, block) in recomputed.recomputed_blocks.iter_mut().flat_map(std::mem::take) {
+        for (index, block) in recomputed.take_recomputed_blocks() {
             if index >= self.block_count {
                 break;
             }

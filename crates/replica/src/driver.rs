@@ -19,6 +19,7 @@ use lanecast_transport::{Bus, BusHandle, ClusterDirectory, load_cluster_config, 
 
 use crate::ReplicaError;
 use crate::audit::AuditLog;
+use crate::checkpoint::CheckpointLoader;
 use crate::cursor_file::CursorFile;
 use crate::frontier_file::FrontierFile;
 use crate::periodic_writer::PeriodicWriter;
@@ -141,6 +142,9 @@ pub fn run_replica<S: StateMachine>(
     yield_to_lane_nodes(&config, node);
     let directory = options.data_directory.join("replica");
     let _lock = lock_directory(&directory)?;
+    let mut checkpoint_loader =
+        CheckpointLoader::open(&config, node, &directory, state_machine.get_name())
+            .map_err(ReplicaError::wrap_file_error(&directory))?;
     let store = SnapshotStore::open(Arc::new(SystemDisk), &directory, &config, Default::default())
         .map_err(ReplicaError::wrap_file_error(&directory))?;
     let first_stream_id = u64::from(rand::random::<u32>()) << 16;
@@ -152,6 +156,7 @@ pub fn run_replica<S: StateMachine>(
     let audit_log = AuditLog::create(node, &options)?;
     if let Some(order_point) = replica.build_status().snapshots.latest {
         tracing::info!(position = %order_point.position, "restored the local snapshot");
+        checkpoint_loader.record_local_snapshot();
         audit_log.record_start(order_point.position, read_clock())?;
     }
     let frontier_file = FrontierFile::new(
@@ -179,6 +184,7 @@ pub fn run_replica<S: StateMachine>(
         frontier_writer,
         cursor_writer,
         archive_worker,
+        checkpoint_loader,
         snapshot_worker,
         timer_worker: None,
         disk_completions: Vec::new(),
@@ -218,6 +224,7 @@ struct ReplicaExecutor {
     frontier_writer: PeriodicWriter<Vec<LogEnd>>,
     cursor_writer: PeriodicWriter<CursorList>,
     archive_worker: Option<ArchiveWorker>,
+    checkpoint_loader: CheckpointLoader,
     snapshot_worker: SnapshotWorker,
     /// Absent until the first timer transaction.
     timer_worker: Option<TimerWorker>,
@@ -266,6 +273,7 @@ impl<S: StateMachine> Executor<Replica<S>> for ReplicaExecutor {
         let archive_replies = self.archive_worker.iter().flat_map(ArchiveWorker::take_replies);
         let view = bus.get_view().clone();
         let archive_replies = archive_replies.inspect(|reply| {
+            self.checkpoint_loader.handle_reply(reply);
             if let lanecast_archive::ArchiveReply::Head(Ok(Some(head))) = reply {
                 head.contents.generation_id.into_iter().for_each(|id| view.record_fence_id(id));
             }
@@ -285,6 +293,11 @@ impl<S: StateMachine> Executor<Replica<S>> for ReplicaExecutor {
         replica.take_disk_tasks().for_each(|task| self.snapshot_worker.submit_task(task));
         if let Some(worker) = &self.archive_worker {
             replica.take_archive_requests().for_each(|request| worker.submit_request(request));
+            if (self.checkpoint_loader.poll_request(&view.config, &self.node, replica))
+                .map_err(|error| ReplicaError::wrap_file_error(&self.directory)(error))?
+            {
+                return Err(ReplicaError::CheckpointRequested.into());
+            }
         }
         bus.send(&mut self.outbox);
         self.poll_timers(replica, now, bus).map_err(ReplicaError::Thread)?;

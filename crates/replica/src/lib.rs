@@ -5,6 +5,7 @@
 //! `lanecast-replica-core`; this crate connects it to the network and the file system.
 
 mod audit;
+pub mod checkpoint;
 mod cursor_file;
 mod driver;
 mod frontier_file;

@@ -15,6 +15,7 @@ mod balances;
 mod catalog;
 mod confirmation;
 mod coverage;
+mod export;
 mod format;
 mod indexer;
 mod metadata_file;
@@ -34,5 +35,6 @@ mod transfer;
 mod verification;
 mod workers;
 
+pub use export::confirm_imported_segments;
 pub use state_machine::{StatementLedger, StatementOptions};
 pub use verification::{VerificationQuery, VerificationStatus};

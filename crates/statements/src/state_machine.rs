@@ -47,10 +47,10 @@ impl Default for StatementOptions {
 pub struct StatementLedger {
     ledger: Ledger,
     time: Option<CommitTime>,
-    catalog: Arc<Catalog>,
+    pub(crate) catalog: Arc<Catalog>,
     /// Whether the indexer has completed the last `open_index`.
     is_open: Arc<AtomicBool>,
-    workers: RefCell<Workers>,
+    pub(crate) workers: RefCell<Workers>,
     requests: RefCell<Vec<(ClientId, Weak<()>)>>,
     /// Disconnects once the entries below the snapshot in progress are durable.
     pending_store: Option<Receiver<()>>,

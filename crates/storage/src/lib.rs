@@ -11,5 +11,7 @@ pub use data_directory::{
     RESTORE_MARKER_NAME, RESTORE_NONCE_NAME,
 };
 pub use generation_file::{GenerationFile, GenerationRecord, StoredGeneration};
-pub use id_index::{IdIndex, IdIndexError, IdIndexOptions, IdIndexStatistics, IdScan, IdTransfer};
+pub use id_index::{
+    IdIndex, IdIndexError, IdIndexLoader, IdIndexOptions, IdIndexStatistics, IdScan, IdTransfer,
+};
 pub use wal::{Wal, WalError, WalMaintainer, WalOptions, WalReader};

@@ -156,7 +156,7 @@ async fn scan_survives_a_request_whose_retries_all_fail() {
         }
     })
     .await;
-    let items: Vec<_> = archive.scan_segments(CLUSTER_ID, 2).try_collect().await.unwrap();
+    let items: Vec<_> = archive.scan_segments(CLUSTER_ID, None, 2).try_collect().await.unwrap();
     assert_eq!(items.len(), 6);
 }
 
@@ -168,7 +168,7 @@ async fn segments_are_read_ahead_while_the_scan_is_not_polled() {
         (404, Vec::new())
     })
     .await;
-    let mut items = std::pin::pin!(archive.scan_segments(CLUSTER_ID, 3));
+    let mut items = std::pin::pin!(archive.scan_segments(CLUSTER_ID, None, 3));
     assert!(futures_util::FutureExt::now_or_never(items.try_next()).is_none());
     for _ in 0..3 {
         let key = tokio::time::timeout(Duration::from_secs(20), keys.recv()).await;

@@ -1,5 +1,6 @@
 //! The format, the store and the replay, on archives in temporary directories.
 
+mod checkpoints;
 mod faults;
 mod format;
 mod restore;

@@ -20,6 +20,7 @@ async fn replay_reproduces_the_hashes_at_the_end_and_at_an_earlier_position() {
         cluster_id: CLUSTER_ID,
         segment_count: SEGMENT_COUNT,
         segment_hash: test.head.as_ref().unwrap().hash,
+        start_position: Position(0),
         position: Position(SEGMENT_COUNT * SEGMENT_POSITION_COUNT),
         // The amounts 1 to 13 stay within the overdraft limit.
         refusal_count: SEGMENT_COUNT * SEGMENT_POSITION_COUNT - 14,
@@ -29,8 +30,9 @@ async fn replay_reproduces_the_hashes_at_the_end_and_at_an_earlier_position() {
     };
     assert_eq!(test.replay(VerifyOptions::default()).await.unwrap(), expected);
 
-    let replay_prefix =
-        |end| test.replay(VerifyOptions { end_position: Some(Position(end)), cluster_id: None });
+    let replay_prefix = |end| {
+        test.replay(VerifyOptions { end_position: Some(Position(end)), ..Default::default() })
+    };
     let first_segment = TestArchive::create(CLUSTER_ID, 1).await;
     assert_eq!(
         replay_prefix(SEGMENT_POSITION_COUNT).await.unwrap(),
@@ -70,7 +72,7 @@ async fn any_flipped_byte_truncation_or_missing_object_names_its_segment() {
 async fn reordered_forked_or_foreign_segment_is_named() {
     let test = TestArchive::create(CLUSTER_ID, SEGMENT_COUNT).await;
     let foreign = TestArchive::create(ClusterId([8; 16]), SEGMENT_COUNT).await;
-    let options = VerifyOptions { cluster_id: Some(CLUSTER_ID), end_position: None };
+    let options = VerifyOptions { cluster_id: Some(CLUSTER_ID), ..Default::default() };
     assert_invalid_segment(foreign.replay(options).await, 0, "cluster_id=0808");
 
     let mut fork = TestArchive::create(CLUSTER_ID, 1).await;

@@ -28,6 +28,9 @@ pub struct Arguments {
     /// Stop after this position. It is an error if the archive ends earlier.
     #[arg(long, value_name = "POSITION")]
     to: Option<u64>,
+    /// Start at the newest checkpoint, instead of the start of the archive.
+    #[arg(long)]
+    from_checkpoint: bool,
     /// Write every account's final balance to this file, as CSV.
     #[arg(long, value_name = "FILE")]
     balances: Option<PathBuf>,
@@ -40,6 +43,7 @@ struct Report {
     cluster_id: ClusterId,
     segment_count: u64,
     segment_hash: String,
+    start_position: Position,
     position: Position,
     refusal_count: u64,
     sample_count: u64,
@@ -57,12 +61,15 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let options = VerifyOptions {
         cluster_id: config.map(|config| config.cluster_id),
         end_position: arguments.to.map(|to| Position(to.saturating_add(1))),
+        from_checkpoint: arguments.from_checkpoint,
     };
     let mut ledger = Ledger::default();
     let verification = match replay_archive(&url, options, &mut ledger)? {
         Err(
-            error
-            @ (ArchiveError::InvalidSegment { .. } | ArchiveError::PositionNotArchived { .. }),
+            error @ (ArchiveError::InvalidSegment { .. }
+            | ArchiveError::InvalidCheckpoint { .. }
+            | ArchiveError::InvalidRange { .. }
+            | ArchiveError::PositionNotArchived { .. }),
         ) => {
             eprintln!("error: {}", escape_message(&error.to_string()));
             return Ok(ExitCode::FAILURE);
@@ -117,6 +124,7 @@ fn build_report(verification: Verification, ledger: &Ledger) -> Report {
         cluster_id: verification.cluster_id,
         segment_count: verification.segment_count,
         segment_hash: hex::encode(verification.segment_hash),
+        start_position: verification.start_position,
         position: verification.position,
         refusal_count: verification.refusal_count,
         sample_count: verification.sample_count,
@@ -133,10 +141,11 @@ fn print_report(report: &Report, format: Format) -> anyhow::Result<ExitCode> {
         Format::Text => writeln!(
             output,
             "The archive of cluster {} is valid below position {}.\n\
-             segment_count={} refusal_count={} sample_count={} account_count={}\n\
+             start_position={} segment_count={} refusal_count={} sample_count={} account_count={}\n\
              segment_hash={}\nchain_hash={}\nstate_digest={}",
             report.cluster_id,
             report.position,
+            report.start_position,
             report.segment_count,
             report.refusal_count,
             report.sample_count,

@@ -10,6 +10,7 @@ mod backup;
 mod bad_input;
 mod capacity;
 mod capacity_benchmark;
+mod checkpoints;
 mod clearing;
 mod commands;
 mod corruption;

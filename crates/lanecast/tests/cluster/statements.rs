@@ -112,7 +112,7 @@ pub async fn check_bank(cluster: &TestCluster, bank: u32) {
 }
 
 /// Returns a reader whose statements come only from `replica`.
-fn open_reader_at(cluster: &TestCluster, replica: &str) -> Reader {
+pub fn open_reader_at(cluster: &TestCluster, replica: &str) -> Reader {
     let mut config = ClusterConfig::clone(cluster.get_config());
     config.nodes.iter_mut().for_each(|node| node.statements = node.name == replica);
     Reader::new(config.into(), &cluster.load_credentials(OPERATOR), build_client_options()).unwrap()

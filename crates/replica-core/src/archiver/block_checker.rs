@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - `checked` is a verified segment. A replica of this region has read it and its blocks, and every
-//!   earlier one whose entries were not trimmed yet.
+//!   earlier one that was neither pruned nor trimmed from the lanes yet.
 //! - Nothing is reported while a segment whose entries are not trimmed is known to be damaged.
 //!
 //! A region needs one reader. Its other reporters read only what that one has not announced in time.
@@ -56,6 +56,8 @@ pub(crate) struct BlockChecker {
     next_trim_probe: Option<Timestamp>,
     /// The first segment whose entries the lanes may still have.
     retained_sequence: Option<u64>,
+    /// The first segment whose blocks are not known to be pruned.
+    unpruned_sequence: u64,
     checked: Option<Arc<Segment>>,
     /// The first segment that this region has not read.
     next_sequence: u64,
@@ -85,6 +87,7 @@ impl BlockChecker {
             trim_probe: None,
             next_trim_probe: Some(Timestamp(0)),
             retained_sequence: None,
+            unpruned_sequence: 0,
             checked: None,
             next_sequence: 0,
             target: None,
@@ -184,6 +187,11 @@ impl BlockChecker {
                 }
             }
         }
+        if let Some(sequence) = check.unpruned_sequence {
+            self.unpruned_sequence = self.unpruned_sequence.max(sequence);
+            self.next_sequence = self.next_sequence.max(sequence);
+            self.suspects.retain(|&suspect, _| suspect >= sequence);
+        }
         match check.error {
             Some(error @ ArchiveError::InvalidSegment { sequence, .. }) => {
                 let cause = error.to_string();
@@ -251,6 +259,7 @@ impl BlockChecker {
         self.recheck_kind = (self.recheck_kind + 1) % self.recheck_passes.len();
         let kind = self.recheck_kind;
         let skip_segments = |Range { start, end }| {
+            let start = self.unpruned_sequence.max(start);
             let start = match kind {
                 0 | 1 if self.reporter_index != Some(0) => return None,
                 0 => retained.start.max(start),

@@ -15,6 +15,15 @@ use crate::archiver::ArchiveReplay;
 use crate::stream::OrderedBatch;
 
 impl<S: StateMachine> Replica<S> {
+    pub fn is_replaying_archive(&self) -> bool {
+        self.get_replay().is_some()
+    }
+
+    /// Returns the last segment that the lanes have confirmed as a part of their order.
+    pub fn get_verified_archive_head(&self) -> Option<&Segment> {
+        self.archiver.as_ref()?.link.verified_head.as_deref()
+    }
+
     pub(super) fn get_replay(&self) -> Option<&ArchiveReplay> {
         self.archiver.as_ref()?.replay.as_ref()
     }

@@ -10,6 +10,7 @@ pub(crate) mod donor;
 mod download;
 pub(crate) mod fetcher;
 pub(crate) mod format;
+mod import;
 mod offers;
 pub(crate) mod producer;
 pub(crate) mod read_back;
@@ -24,6 +25,7 @@ use lanecast_protocol::{
 };
 
 pub(crate) use cost::Lag;
+pub use import::{ResultRecorder, SnapshotImport};
 pub use store::{DiskCompletion, DiskTask, SnapshotStore};
 
 /// The rate at which a replica writes a snapshot that someone waits for, and at which it sends

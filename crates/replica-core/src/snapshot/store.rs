@@ -321,7 +321,7 @@ impl SnapshotStore {
         write_file_atomically(&*self.disk, &self.build_path(round, MANIFEST), &bytes)
     }
 
-    fn retain_snapshots(&mut self, rounds: &[Round]) -> io::Result<()> {
+    pub(super) fn retain_snapshots(&mut self, rounds: &[Round]) -> io::Result<()> {
         self.open_files.retain(|round, _| rounds.contains(round));
         for extension in EXTENSIONS {
             for round in

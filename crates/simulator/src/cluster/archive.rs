@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use lanecast_archive::object_store::{ObjectStoreExt, memory::InMemory, path::Path};
 use lanecast_archive::{
-    Archive, ArchiveError, ArchiveReply, ArchiveRequest, ArchivedBatch, Segment,
+    Archive, ArchiveError, ArchiveReply, ArchiveRequest, ArchivedBatch, Checkpoint, Segment,
 };
 use lanecast_protocol::{Endpoint, NodeId, Position, Role};
 use rand::RngExt;
@@ -104,6 +104,24 @@ impl Cluster {
             None => complete_operation(objects.delete(&path)).unwrap(),
         }
         self.archive.is_damaged = true;
+    }
+
+    /// Stores a checkpoint without parts at the end of the archive, and prunes all before it. Returns its position.
+    pub fn prune_archive(&mut self) -> Position {
+        let (store, cluster_id) = (&self.archive.store, self.config.cluster_id);
+        if let Some(plan) = complete_operation(store.plan_checkpoint(cluster_id)).unwrap() {
+            let segment = complete_operation(store.read_segment(None, plan.sequence)).unwrap();
+            let checkpoint = Checkpoint {
+                number: plan.number,
+                sequence: plan.sequence,
+                segment_hash: segment.hash,
+                position: segment.get_end_position(),
+                ..Checkpoint::default()
+            };
+            assert!(complete_operation(store.commit_checkpoint(cluster_id, &checkpoint)).unwrap());
+        }
+        let outcome = complete_operation(store.prune_history(cluster_id, |_| true)).unwrap();
+        outcome.start.expect("the archive has a transaction").position
     }
 
     /// Gives the replicas the archive of `other`. The oracle accepts no report of its segments.
@@ -205,6 +223,7 @@ impl Cluster {
             }
             ArchiveReply::SegmentsChecked { check, .. } if check.error.is_none() => {}
             ArchiveReply::SequenceFound(Ok(_)) => {}
+            ArchiveReply::BlockRead { result: Err(error), .. } if error.is_pruned() => {}
             ArchiveReply::BlockRead { result: Ok(_), .. } => {
                 self.oracle.coverage.record_if(RareState::ArchiveRead, true);
             }

@@ -3,6 +3,7 @@
 
 mod faults;
 mod policy_change;
+mod pruning;
 
 use std::time::Duration;
 

@@ -17,6 +17,7 @@
 //! - No answer depends on bytes that failed a checksum.
 //! - `insert_batch` does no I/O, and waits only if the disk is two memtables behind.
 
+mod bulk_load;
 mod cache_loader;
 mod catalog;
 mod chunk;
@@ -57,6 +58,7 @@ use lanecast_protocol::{
     ClusterId, IdGap, IdKey, IdLookup, IdRecord, IdTime, LaneId, LogIndex, Position, Timestamp,
 };
 
+pub use self::bulk_load::IdIndexLoader;
 use self::catalog::Catalog;
 use self::directory::Directory;
 pub use self::error::IdIndexError;

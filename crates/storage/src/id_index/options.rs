@@ -4,6 +4,10 @@ use std::time::Duration;
 
 use lanecast_protocol::IdChunk;
 
+/// Merge outputs below this fraction of a memtable, times the fan-in, all have level 1. More levels
+/// for small runs would only add filter probes.
+const SMALL_RUN_DIVISOR: usize = 32;
+
 /// The tuning parameters of an [`IdIndex`](super::IdIndex).
 #[derive(Clone, Copy, Debug)]
 pub struct IdIndexOptions {
@@ -27,6 +31,12 @@ pub struct IdIndexOptions {
 }
 
 impl IdIndexOptions {
+    /// Returns the level of a merged run of `record_count` records, at least 1.
+    pub(super) fn compute_level(&self, record_count: u64) -> u32 {
+        let small_count = self.memtable_record_count.div_ceil(SMALL_RUN_DIVISOR) as u64;
+        1 + record_count.div_ceil(small_count).ilog(self.merge_fan_in as u64)
+    }
+
     pub(super) fn assert_valid(&self) {
         assert!(self.merge_fan_in >= 2, "merge_fan_in is below 2: {self:?}");
         assert!(self.memtable_record_count > 0, "memtable_record_count is 0: {self:?}");

@@ -32,9 +32,6 @@ use super::state::{SharedIndex, State};
 
 /// The speed of each job as a multiple of the insert rate.
 const PACING_FACTOR: f64 = 2.0;
-/// Merge outputs below this fraction of a memtable, times the fan-in, all have level 1. More levels
-/// for small runs would only add filter probes.
-const SMALL_RUN_DIVISOR: usize = 32;
 /// A spill's speed as a multiple of the other jobs'. For each new record it copies 1.5 blocks of the disk
 /// filter, and its rebuilds read 3 records.
 const SPILL_PACING_FACTOR: f64 = 4.0;
@@ -216,9 +213,8 @@ impl Worker {
 
     /// Returns the map from the record count of a run, at least 1, to its level.
     fn build_level_function(&self) -> impl Fn(u64) -> u32 + Copy + use<> {
-        let fan_in = self.options.merge_fan_in as u64;
-        let small_count = self.options.memtable_record_count.div_ceil(SMALL_RUN_DIVISOR) as u64;
-        move |count| 1 + count.div_ceil(small_count).ilog(fan_in)
+        let options = self.options;
+        move |count| options.compute_level(count)
     }
 
     fn start_due_jobs(&mut self) -> Result<()> {

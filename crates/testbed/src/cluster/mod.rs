@@ -34,7 +34,9 @@ pub use disk_faults::RestoreMode;
 use emulator::EmulatorProcess;
 pub use emulator::LINK_EMULATOR_NAME;
 pub use ports::PortReservation;
-pub use process::{ManagedProcess, ResourceUsage, UnexpectedExit, bind_to_parent_process};
+pub use process::{
+    ManagedProcess, PARENT_PID_VARIABLE, ResourceUsage, UnexpectedExit, bind_to_parent_process,
+};
 pub use status::{ClusterStatus, StatusReader};
 pub use volume::{Volume, VolumeKind};
 

@@ -21,7 +21,7 @@ use rustix::process::{
     waitid,
 };
 
-const PARENT_PID_VARIABLE: &str = "LANECAST_PARENT_PID";
+pub const PARENT_PID_VARIABLE: &str = "LANECAST_PARENT_PID";
 const LOG_TAIL_BYTES: u64 = 4096;
 const LOG_TAIL_LINE_COUNT: usize = 12;
 

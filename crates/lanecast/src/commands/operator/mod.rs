@@ -2,6 +2,7 @@
 //!
 //! They write only to the directory of the cluster file. The operator distributes the files.
 
+pub mod archive;
 pub mod authority;
 pub mod certificate;
 pub mod client;

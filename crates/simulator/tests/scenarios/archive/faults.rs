@@ -17,7 +17,7 @@ fn measure_archive_lag(cluster: &mut Cluster, duration_s: u32) -> Duration {
     lag
 }
 
-fn list_first_indexes(cluster: &Cluster) -> Vec<LogIndex> {
+pub fn list_first_indexes(cluster: &Cluster) -> Vec<LogIndex> {
     let get_status = |node| cluster.find_member_status(node, LANE).unwrap();
     get_members(cluster).map(|node| get_status(node).first_index).into()
 }

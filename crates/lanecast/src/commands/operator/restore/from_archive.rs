@@ -1,7 +1,7 @@
 //! The restore of empty data directories from the archive.
 //!
-//! The command that starts the epoch first reads the whole archive, so a defect changes neither the
-//! archive nor the cluster file.
+//! The command that starts the epoch first reads all that follows the newest checkpoint, so a defect there changes
+//! neither the archive nor the cluster file.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -9,39 +9,59 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
-use lanecast_archive::{Archive, ScanItem, Segment};
+use lanecast_archive::{Archive, ArchivedBatch, Checkpoint, ScanItem, Segment};
 use lanecast_node_storage::{Inventory, LaneRestore, RestoreManifest, list_batch_lanes};
-use lanecast_protocol::{ClusterConfig, Restore};
+use lanecast_protocol::{ClusterConfig, LaneId, Position, Restore, Role};
+use lanecast_replica::checkpoint::request_checkpoint;
 
+use super::checkpoint_ids::load_ids;
 use super::directories::NodePaths;
 use super::epoch::{NewEpoch, append_first_segment, check_no_writer, draw_generation_id};
-use super::{REPEAT_ADVICE, get_node_name, print_outcome};
+use super::{REPEAT_ADVICE, get_node_name, print_line, print_outcome};
 use crate::commands::archive_progress::build_progress_bar;
 
 /// A cluster that orders transactions adds a segment every second.
 const QUIET_DURATION: Duration = Duration::from_secs(3);
 
-/// Starts `epoch` after the end of `archive`. It fills the directories of `nodes` in the same pass.
+/// Starts `epoch` after `last_position`, or else after the end of `archive`. It fills the directories of `nodes` in the same pass.
 pub async fn plan_restore(
     epoch: NewEpoch<'_>,
     archive: &Archive,
+    last_position: Option<u64>,
     nodes: &[NodePaths<'_>],
 ) -> Result<()> {
     let config = epoch.config;
     let head = read_quiet_head(&epoch, archive).await.context("nothing was changed")?;
-    let segment = head.build_restore_segment(config, draw_generation_id());
+    let (head_end, generation_id) = (head.get_end_position(), draw_generation_id());
+    let end = last_position.map_or(head_end, |position| Position(position.saturating_add(1)));
+    ensure!(
+        end <= head_end,
+        "nothing was changed: the archive holds only the positions below {head_end}"
+    );
+    let (last_segment, segment) = match end < head_end {
+        true => (archive.plan_rollback(config, &head, end, generation_id).await)
+            .context("nothing was changed")?,
+        false => (head.clone(), head.build_restore_segment(config, generation_id)),
+    };
     let start_epoch = async {
         let restores = fill_directories(config, archive, &segment, nodes).await?;
-        let first_position =
-            archive.retry_request(|| archive.find_first_lost_position(config, &head)).await?;
+        let first_position = archive
+            .retry_request(|| archive.find_first_lost_position(config, &last_segment))
+            .await?;
         let restore = Restore {
             archive_segment: Some(segment.sequence),
             generation_id: segment.contents.generation_id,
-            ..epoch.build_restore(first_position)?
+            ..epoch.build_restore(first_position.min(end))?
         };
         // The scan may have taken hours.
         epoch.check_old_majority().await?;
-        append_first_segment(archive, &segment).await?;
+        if end < head_end {
+            let read_head = || archive.read_head(config.cluster_id, Some(&head));
+            check_no_writer(archive.retry_request(read_head).await?, &head)?;
+            check_no_writer(archive.commit_rollback(&head, &segment).await?, &segment)?;
+        } else {
+            append_first_segment(archive, &segment).await?;
+        }
         epoch.commit_manifest(restore, Vec::new())?;
         anyhow::Ok(restores)
     };
@@ -127,11 +147,31 @@ async fn fill_directories<'a>(
     segment: &'a Segment,
     nodes: &[NodePaths<'a>],
 ) -> Result<Vec<LaneRestore<'a>>> {
+    let found =
+        archive.find_checkpoint(config.cluster_id, |found| found.sequence < segment.sequence);
+    let (checkpoint, previous) = found.await?.unzip();
+    let mut chain = None;
+    if let Some(checkpoint @ Checkpoint { number, position, .. }) = checkpoint {
+        print_line(&format!("Using checkpoint {number}, at position {position}."));
+        chain = Some(archive.read_checkpoint_chain(config.cluster_id, checkpoint).await?);
+    }
+    let iter_parts =
+        || chain.iter().flat_map(|chain| chain.iter_parts(&segment.contents.id_expiry));
+    archive.check_part_presence(iter_parts()).await?;
     let mut restores = Vec::new();
     for paths in nodes.iter().filter(|paths| paths.is_lane_node()) {
-        restores.extend(paths.build_target(config).begin_restore(segment)?);
+        let is_member = |lane: LaneId| {
+            config
+                .lanes
+                .get(lane.to_index())
+                .is_some_and(|lane| lane.members.contains(&paths.node.id))
+        };
+        let checkpoint = chain.as_ref().map(|chain| chain.get_last());
+        restores.push(paths.build_target(config).begin_restore(segment, checkpoint, |loader| {
+            load_ids(archive, iter_parts(), is_member, loader)
+        })?);
     }
-    insert_archived_ids(config, archive, segment, &mut restores).await?;
+    insert_archived_ids(config, archive, previous, segment, &mut restores).await?;
     restores.iter_mut().try_for_each(LaneRestore::write_logs)?;
     Ok(restores)
 }
@@ -148,34 +188,41 @@ fn finish_directories(
         print_outcome(&node.name, "is restored");
     }
     for paths in nodes.iter().filter(|paths| !paths.is_lane_node()) {
-        paths.build_target(config).begin_restore(segment).context(REPEAT_ADVICE)?;
+        paths.build_target(config).restore_replica(segment).context(REPEAT_ADVICE)?;
         print_outcome(&paths.node.name, "is restored");
+    }
+    // Without its request, a replica finds the checkpoint after its start, and restarts.
+    for paths in nodes.iter().filter(|paths| paths.node.roles.contains(&Role::Replica)) {
+        request_checkpoint(config, &paths.data_directory, segment)?;
     }
     Ok(())
 }
 
-/// Reads and checks all that precedes `restore_segment`.
+/// Reads and checks the segments after `previous`, through `restore_segment`.
 async fn insert_archived_ids(
     config: &ClusterConfig,
     archive: &Archive,
+    previous: Option<Arc<Segment>>,
     restore_segment: &Segment,
     restores: &mut [LaneRestore<'_>],
 ) -> Result<()> {
+    let Segment { cluster_id, sequence, .. } = *restore_segment;
     let bar = build_progress_bar();
     bar.set_length(restore_segment.get_end_position().0);
-    let mut items = pin!(archive.scan_segments(config.cluster_id, restore_segment.sequence));
+    let mut insert_batch = |archived: &ArchivedBatch| {
+        let lanes = list_batch_lanes(config, archived)?;
+        restores.iter_mut().try_for_each(|restore| restore.insert_ids(&lanes, archived))?;
+        bar.set_position(archived.get_end_position().0);
+        anyhow::Ok(())
+    };
+    let mut items = pin!(archive.scan_segments(cluster_id, previous, sequence));
     while let Some(item) = items.try_next().await? {
         let ScanItem::Block(block) = item else { continue };
-        for archived in &block.batches {
-            let lanes = list_batch_lanes(config, archived);
-            ensure!(
-                !lanes.is_empty(),
-                "no lane of the cluster file can have ordered the batch at position={}",
-                archived.first_position
-            );
-            restores.iter_mut().try_for_each(|restore| restore.insert_ids(&lanes, archived))?;
-            bar.set_position(archived.get_end_position().0);
-        }
+        block.batches.iter().try_for_each(&mut insert_batch)?;
+    }
+    for block in &restore_segment.contents.blocks {
+        let batches = archive.retry_request(|| archive.read_block(restore_segment, block)).await?;
+        batches.iter().try_for_each(&mut insert_batch)?;
     }
     Ok(())
 }

@@ -3,6 +3,7 @@
 //! Each lane node's directory is inspected, one manifest is planned from all inventories, and that is applied
 //! to each directory. `--new-epoch` does all three for the directories on this machine.
 
+mod checkpoint_ids;
 mod cold_backup;
 mod directories;
 mod epoch;
@@ -14,7 +15,6 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use lanecast_archive::{Archive, list_variables};
 use lanecast_node_storage::{Inventory, RestoreManifest, decode_restore_file, encode_restore_file};
 use lanecast_protocol::{ClusterConfig, NodeId, Role};
 use lanecast_storage::disk::{Disk, SystemDisk, write_file_atomically};
@@ -25,6 +25,7 @@ use serde::de::DeserializeOwned;
 use self::directories::NodeFlags;
 use self::epoch::NewEpoch;
 use super::OperatorFlags;
+use super::archive::open_archive;
 use crate::commands::archive_progress::build_reader_runtime;
 
 const MANIFEST_NAME: &str = "manifest";
@@ -78,6 +79,9 @@ struct PlanFlags {
     /// Continue after the end of the cluster file's archive_url, instead of a backup.
     #[arg(long)]
     from_archive: bool,
+    /// Keep the archive only through this position, and move its later segments to discarded/.
+    #[arg(long, value_name = "POSITION", requires = "from_archive")]
+    to_position: Option<u64>,
     /// Accept a backup that lacks most members of a lane, and so perhaps some of its last transactions.
     #[arg(long, conflicts_with = "from_archive")]
     allow_minority: bool,
@@ -139,7 +143,9 @@ async fn plan_restore(files: &RestoreFiles, plan: &PlanFlags) -> Result<()> {
     let inventories = files.load_inventories(&config).context("nothing was changed")?;
     let epoch = NewEpoch { config: &config, inventories: &inventories, files, editor };
     match plan.from_archive {
-        true => from_archive::plan_restore(epoch, &open_archive(&config)?, &[]).await,
+        true => {
+            from_archive::plan_restore(epoch, &open_archive(&config)?, plan.to_position, &[]).await
+        }
         false => cold_backup::plan_restore(epoch, plan).await.map(drop),
     }
 }
@@ -182,7 +188,10 @@ async fn run_all_steps(files: &RestoreFiles, nodes: &NodeFlags, plan: &PlanFlags
         }
         let epoch = NewEpoch { config: &config, inventories: &inventories, files, editor };
         match plan.from_archive {
-            true => from_archive::plan_restore(epoch, &open_archive(&config)?, &nodes).await,
+            true => {
+                from_archive::plan_restore(epoch, &open_archive(&config)?, plan.to_position, &nodes)
+                    .await
+            }
             false => {
                 let manifest = cold_backup::plan_restore(epoch, plan).await?;
                 cold_backup::apply_manifest(&config, &manifest, &nodes)
@@ -258,12 +267,6 @@ fn write_restore_file(path: &Path, record: &impl Serialize) -> Result<()> {
     (SystemDisk.create_directory(path.parent().expect("the file is in a directory")))
         .and_then(|()| write_file_atomically(&SystemDisk, &path, &encode_restore_file(record)))
         .with_context(|| format!("cannot write {path:?}; see --restore-directory"))
-}
-
-fn open_archive(config: &ClusterConfig) -> Result<Archive> {
-    let url = (config.retention.get_archive_url())
-        .context("the cluster file does not have retention.history=\"archive\"")?;
-    Ok(Archive::open(url, list_variables())?)
 }
 
 fn get_node_name(config: &ClusterConfig, node: NodeId) -> &str {

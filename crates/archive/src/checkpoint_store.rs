@@ -1,0 +1,192 @@
+//! The operations on checkpoints.
+//!
+//! Invariants:
+//! - A manifest is stored only after its parts are durable and were read back, and only if its number is unused.
+//! - A checkpoint counts only while the archive has the segment that it names, so one of a discarded order is ignored.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use lanecast_protocol::{ClusterId, Position};
+
+use crate::checkpoint::MANIFEST_BYTES_MAX;
+use crate::codec::check_field;
+use crate::names::{MANIFEST_TREE, PART_TREE, format_manifest_name};
+use crate::transfer::spawn_read;
+use crate::{
+    Archive, ArchiveError, Checkpoint, CheckpointChain, FormatError, PART_BYTES_MAX, Part, Segment,
+};
+
+/// The number of parts that are read ahead.
+const PART_READ_COUNT: usize = 32;
+/// About the most transactions that one checkpoint adds. It bounds the manifest and the temporary files.
+const ADDED_POSITION_COUNT_MAX: u64 = 1 << 29;
+
+/// The inputs of a new checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CheckpointPlan {
+    pub number: u64,
+    pub previous_number: Option<u64>,
+    /// The last segment to cover.
+    pub sequence: u64,
+    /// Whether the archive has transactions after that segment.
+    pub is_partial: bool,
+}
+
+impl Archive {
+    /// Returns the checkpoint that extends the newest one towards the head, unless it would add no transaction.
+    pub async fn plan_checkpoint(
+        &self,
+        cluster_id: ClusterId,
+    ) -> Result<Option<CheckpointPlan>, ArchiveError> {
+        let number = self.list_checkpoint_numbers().await?.last().map_or(0, |last| last + 1);
+        let previous = self.find_checkpoint(cluster_id, |_| true).await?.map(|found| found.0);
+        let start = previous.as_ref().map_or(Position(0), |previous| previous.position);
+        let head = self.read_head(cluster_id, None).await?;
+        let Some(head) = head.filter(|head| head.get_end_position() > start) else {
+            return Ok(None);
+        };
+        let end = head.get_end_position().0.min(start.0 + ADDED_POSITION_COUNT_MAX);
+        let segment = self.find_segment(Position(end - 1), &head, head.clone()).await?;
+        Ok(Some(CheckpointPlan {
+            number,
+            previous_number: previous.map(|previous| previous.number),
+            sequence: segment.sequence,
+            is_partial: segment.get_end_position() < head.get_end_position(),
+        }))
+    }
+
+    /// Stores `bytes`, which `part` describes. They join the archive when a manifest lists the part.
+    pub async fn write_part(&self, part: &Part, bytes: Bytes) -> Result<(), ArchiveError> {
+        let name = part.format_name();
+        self.retry_request(|| self.upload_object(&name, bytes.clone())).await
+    }
+
+    /// Reads the parts of `checkpoint` back, and then stores it. Returns false if another checkpoint has its number.
+    pub async fn commit_checkpoint(
+        &self,
+        cluster_id: ClusterId,
+        checkpoint: &Checkpoint,
+    ) -> Result<bool, ArchiveError> {
+        self.check_parts(&checkpoint.parts).await?;
+        let first_name = Vec::from_iter(checkpoint.parts.first().map(Part::format_name));
+        self.sync_directories(&first_name).await?;
+        let (name, bytes) =
+            (format_manifest_name(checkpoint.number), checkpoint.encode(cluster_id));
+        self.retry_request(|| self.create_object(&name, bytes.clone())).await?;
+        self.sync_directories(&[name]).await?;
+        Ok(self.read_checkpoint(cluster_id, checkpoint.number).await? == *checkpoint)
+    }
+
+    pub async fn read_checkpoint(
+        &self,
+        cluster_id: ClusterId,
+        number: u64,
+    ) -> Result<Checkpoint, ArchiveError> {
+        let name = format_manifest_name(number);
+        (self.retry_request(|| self.read_object(&name, MANIFEST_BYTES_MAX)).await?)
+            .and_then(|bytes| Checkpoint::decode(cluster_id, bytes))
+            .and_then(|found| check_field("number", found.number, number).map(|()| found))
+            .map_err(|cause| ArchiveError::new_invalid_checkpoint(number, cause))
+    }
+
+    /// Returns the newest checkpoint that `is_eligible`, and its segment.
+    pub async fn find_checkpoint(
+        &self,
+        cluster_id: ClusterId,
+        is_eligible: impl Fn(&Checkpoint) -> bool,
+    ) -> Result<Option<(Checkpoint, Arc<Segment>)>, ArchiveError> {
+        let start = self.retry_request(|| self.read_archive_start()).await?;
+        let first_number = start.map_or(0, |start| start.number);
+        for &number in self.list_checkpoint_numbers().await?.range(first_number..).rev() {
+            let checkpoint = self.read_checkpoint(cluster_id, number).await?;
+            if is_eligible(&checkpoint)
+                && self.retry_request(|| self.has_segment(checkpoint.sequence)).await?
+            {
+                let read_segment = || self.read_segment(Some(cluster_id), checkpoint.sequence);
+                let segment = self.retry_request(read_segment).await?;
+                if segment.hash == checkpoint.segment_hash {
+                    return Ok(Some((checkpoint, Arc::new(segment))));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reads the predecessors of `last`.
+    pub async fn read_checkpoint_chain(
+        &self,
+        cluster_id: ClusterId,
+        last: Checkpoint,
+    ) -> Result<CheckpointChain, ArchiveError> {
+        let mut checkpoints = vec![last];
+        while let Some((number, hash)) = checkpoints.last().and_then(|last| last.previous) {
+            let previous = self.read_checkpoint(cluster_id, number).await?;
+            if previous.compute_hash(cluster_id) != hash {
+                let cause = "its successor has another previous_hash";
+                return Err(ArchiveError::new_invalid_checkpoint(number, cause));
+            }
+            checkpoints.push(previous);
+        }
+        checkpoints.reverse();
+        Ok(CheckpointChain(checkpoints))
+    }
+
+    /// Returns each of `parts` with its verified bytes, in order.
+    pub fn read_parts<'a>(
+        &self,
+        parts: impl IntoIterator<Item = &'a Part>,
+    ) -> impl Stream<Item = Result<(&'a Part, Bytes), ArchiveError>> {
+        let read_part = async |part: &'a Part| {
+            let (archive, owned_part) = (self.clone(), part.clone());
+            let read = move || {
+                let (archive, part) = (archive.clone(), owned_part.clone());
+                async move { archive.read_part(&part).await }
+            };
+            Ok((part, spawn_read(!self.is_directory(), read).await?))
+        };
+        stream::iter(parts).map(read_part).buffered(PART_READ_COUNT)
+    }
+
+    /// Reads `parts`, and fails if one is missing or damaged.
+    pub async fn check_parts(
+        &self,
+        parts: impl IntoIterator<Item = &Part>,
+    ) -> Result<(), ArchiveError> {
+        let mut reads = pin!(self.read_parts(parts));
+        while reads.try_next().await?.is_some() {}
+        Ok(())
+    }
+
+    /// Fails if one of `parts` is missing. It reads none of them.
+    pub async fn check_part_presence(
+        &self,
+        parts: impl IntoIterator<Item = &Part>,
+    ) -> Result<(), ArchiveError> {
+        let names = self.retry_request(|| self.list_names(PART_TREE)).await?;
+        let missing = parts.into_iter().find(|part| !names.contains(&part.format_name()));
+        missing.map_or(Ok(()), |part| Err(describe_invalid_part(part, FormatError::Missing)))
+    }
+
+    async fn read_part(&self, part: &Part) -> Result<Bytes, ArchiveError> {
+        let check_hash = |bytes: Bytes| match blake3::hash(&bytes) == part.hash {
+            true => Ok(bytes),
+            false => Err(FormatError::HashMismatch),
+        };
+        (self.read_object(&part.format_name(), PART_BYTES_MAX as u64).await?)
+            .and_then(check_hash)
+            .map_err(|cause| describe_invalid_part(part, cause))
+    }
+
+    async fn list_checkpoint_numbers(&self) -> Result<BTreeSet<u64>, ArchiveError> {
+        let names = self.retry_request(|| self.list_names(MANIFEST_TREE)).await?;
+        Ok(names.iter().filter_map(|name| name.rsplit('/').next()?.parse().ok()).collect())
+    }
+}
+
+fn describe_invalid_part(part: &Part, cause: FormatError) -> ArchiveError {
+    ArchiveError::new_invalid_checkpoint(part.number, format!("in {}, {cause}", part.format_name()))
+}
