@@ -67,6 +67,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Bounded feeds and ranges](feeds.md)
 - [Fan-out trees](fan-out.md)
 - [Full and apply-only replicas](replica-kinds.md)
+- [Shards of the tails, and statements without memos](tail-shards.md)
 - [What limited the replicas' rate](feed-rate.md)
 - [Pull from any holder](pull-from-any-holder.md)
 - [Latency while a replica or follower catches up](catch-up-latency.md)

@@ -9,4 +9,4 @@ mod ranking;
 
 pub use options::{ClientOptions, DURATION_MAX};
 pub use pipeline::{Action, Event, GatewayIndex, MemoryFull, PipelineCore};
-pub use ranking::{compute_dial_stagger, rank_by_distance};
+pub use ranking::{compute_dial_stagger, compute_rotation, rank_by_distance};

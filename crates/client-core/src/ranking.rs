@@ -12,13 +12,18 @@ pub fn rank_by_distance(
     region: &str,
     client_id: ClientId,
 ) -> Vec<(Endpoint, Duration)> {
-    // Banks are assigned to the regions in rotation, so the IDs of one region's banks are congruent.
-    let rotation = (client_id.0 as usize).div_ceil(config.regions.len());
+    let rotation = compute_rotation(config, client_id);
     let attach_round_trip = |endpoint: Endpoint| {
         let node = config.find_node(endpoint.node).expect("a ranked endpoint has a node");
         (endpoint, config.get_round_trip(region, &node.region))
     };
     config.rank_endpoints(role, region, rotation).into_iter().map(attach_round_trip).collect()
+}
+
+/// Returns the index of the client among those of its region.
+pub fn compute_rotation(config: &ClusterConfig, client_id: ClientId) -> usize {
+    // Banks are assigned to the regions in rotation, so the IDs of one region's banks are congruent.
+    (client_id.0 as usize).div_ceil(config.regions.len())
 }
 
 /// Returns how long a dial may take before the next node is dialed as well. A paused node accepts

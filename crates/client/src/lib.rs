@@ -36,6 +36,7 @@ mod rejections;
 mod stall_detector;
 mod statement_discovery;
 mod statement_pages;
+mod tail;
 
 pub use client::{Client, Outcome, Submission, VersionedOutcome};
 pub use connection::{
@@ -49,6 +50,7 @@ pub use lanecast_client_core::{
 };
 pub use ledger_reads::AccountPage;
 pub use pipeline::{EventReceiver, Submitter, open_pipeline};
-pub use reader::{QueryAnswer, Reader, Tail, TailBatch};
+pub use reader::{QueryAnswer, Reader};
 pub use stall_detector::StallDetector;
 pub use statement_pages::StatementCursor;
+pub use tail::{Tail, TailBatch};

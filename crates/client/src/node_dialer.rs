@@ -39,6 +39,8 @@ pub(crate) struct NodeDialer {
     nodes: Vec<(Endpoint, Duration)>,
     /// The nodes that `select_nodes` has left out.
     unselected_nodes: Vec<(Endpoint, Duration)>,
+    /// The full replicas among `nodes`, if there are others. They rank last whenever a tail advances.
+    fallback_nodes: BTreeSet<NodeId>,
     round: DialRound,
     rejections: RejectionTracker,
     latest_demotion: Option<(NodeId, Instant)>,
@@ -57,6 +59,7 @@ impl NodeDialer {
             rejections: RejectionTracker::new(nodes.len()),
             nodes,
             unselected_nodes: Vec::new(),
+            fallback_nodes: BTreeSet::new(),
             round: DialRound::default(),
             latest_demotion: None,
             latest_failure: "no attempt has completed".to_owned(),
@@ -71,6 +74,27 @@ impl NodeDialer {
             unselected_nodes,
             ..NodeDialer::new(self.config.clone(), self.connector.clone(), nodes)
         }
+    }
+
+    /// Ranks apply-only replicas before full ones, each by distance, and rotates those of equal rank by
+    /// `rotation`. A rotation of all replicas would make nearly every client prefer the same one of a few.
+    pub fn rank_tail_replicas(&mut self, rotation: usize) {
+        let is_full = |id| self.config.find_node(id).is_some_and(|node| node.is_full_replica());
+        let get_rank =
+            |&(endpoint, round_trip): &(Endpoint, Duration)| (is_full(endpoint.node), round_trip);
+        self.nodes.sort_by_cached_key(|node| (get_rank(node), node.0));
+        for group in self.nodes.chunk_by_mut(|first, second| get_rank(first) == get_rank(second)) {
+            group.rotate_left(rotation % group.len());
+        }
+        if !self.iter_nodes().all(is_full) {
+            self.fallback_nodes = self.iter_nodes().filter(|&id| is_full(id)).collect();
+        }
+    }
+
+    /// Ranks `fallback_nodes` last, and returns whether `node` is one.
+    pub fn demote_fallbacks(&mut self, node: NodeId) -> bool {
+        self.nodes.sort_by_key(|(endpoint, _)| self.fallback_nodes.contains(&endpoint.node));
+        self.fallback_nodes.contains(&node)
     }
 
     /// Also dials those of `ids` that `select_nodes` has left out.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lanecast_protocol::{
     ClientIdentity, ClusterConfig, Endpoint, Epoch, ErrorKind, NodeId, Position, Request, Response,
-    Role, RoleStatus,
+    Role, RoleStatus, TailShard,
 };
 use lanecast_transport::Connector;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -15,7 +15,7 @@ use crate::connection::{Connection, fetch_replica_list, fetch_status};
 use crate::node_dialer::{NodeDialer, RETRY_DELAY};
 use crate::statement_discovery::StatementDiscovery;
 use crate::{ClientError, ClientOptions};
-use lanecast_client_core::rank_by_distance;
+use lanecast_client_core::{compute_rotation, rank_by_distance};
 
 /// A replica that sends no byte for this long is replaced. It exceeds the 2 s for which a replica
 /// holds a query that waits for a position.
@@ -26,6 +26,8 @@ const QUERY_SILENCE_TIMEOUT_MIN: Duration = Duration::from_millis(300);
 /// The initial silence timeout of a tail, which gets a frame every 200 ms. It doubles with each
 /// consecutive expiry.
 const TAIL_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
+/// How long a tail stays on a full replica before it tries the replicas of its shard again.
+const FALLBACK_DURATION: Duration = Duration::from_secs(10);
 /// The initial silence timeout of a gateway, which holds a lookup for 1 s at most.
 const GATEWAY_SILENCE_TIMEOUT: Duration = Duration::from_millis(1300);
 
@@ -48,6 +50,8 @@ pub(crate) struct NodeLink {
     dialer: NodeDialer,
     role: Role,
     deadline: Duration,
+    /// Selects this client's first choice among nodes at equal distance.
+    rotation: usize,
     /// Whether only the replicas that keep statements can answer.
     requires_statements: bool,
     /// The state machine that each connection selects, if not the default one.
@@ -60,6 +64,8 @@ pub(crate) struct NodeLink {
     /// The expiries of the silence timeout since the last answer.
     silence_count: u32,
     misses: HistoryMisses,
+    /// Since when a tail advances on a full replica, although its shard has replicas.
+    fallback_start: Option<Instant>,
 }
 
 impl NodeLink {
@@ -73,6 +79,8 @@ impl NodeLink {
         let nodes =
             rank_by_distance(&config, role, options.get_region(identity), identity.client_id);
         NodeLink {
+            rotation: compute_rotation(&config, identity.client_id),
+            fallback_start: None,
             dialer: NodeDialer::new(config, connector, nodes),
             role,
             deadline: options.get_deadline(),
@@ -91,11 +99,26 @@ impl NodeLink {
         self.select_nodes(|_| true)
     }
 
-    /// Returns a link to those of this link's nodes that serve tails.
-    pub fn select_full_replicas(&self) -> NodeLink {
-        self.select_nodes(|id| {
-            self.dialer.config.find_node(id).is_some_and(|node| node.is_full_replica())
-        })
+    /// Returns the shards that a tail of all lanes merges: those of the nearest count for which each has a
+    /// replica. Without such a count it is the one element `None`.
+    pub fn list_tail_shards(&self) -> Vec<Option<TailShard>> {
+        let nodes = self.dialer.iter_nodes().filter_map(|id| self.dialer.config.find_node(id));
+        let served = Vec::from_iter(nodes.filter_map(|node| node.tail_shard));
+        let mut divisions = served.iter().map(|shard| TailShard::iter_all(shard.count));
+        let complete = divisions.find(|shards| shards.clone().all(|shard| served.contains(&shard)));
+        complete.map_or(vec![None], |shards| shards.map(Some).collect())
+    }
+
+    /// Returns a link to those of this link's nodes that serve a tail of `shard`. The replicas of that shard
+    /// precede all full ones, which are the first to lag under load.
+    pub fn select_tail_replicas(&self, shard: Option<TailShard>) -> NodeLink {
+        let find_node = |id| self.dialer.config.find_node(id);
+        let mut link =
+            self.select_nodes(|id| find_node(id).is_some_and(|node| node.serves_tail(shard)));
+        if link.count_nodes() < self.count_nodes() {
+            link.dialer.rank_tail_replicas(self.rotation);
+        }
+        link
     }
 
     /// Returns a link to those of this link's nodes that keep statements.
@@ -153,8 +176,22 @@ impl NodeLink {
         self.dialer.end_round();
     }
 
+    /// Records that a tail has advanced. After `FALLBACK_DURATION` on a full replica, it tries those
+    /// of its shard again.
+    pub fn record_tail_progress(&mut self) {
+        self.clear_misses();
+        let Some((endpoint, _)) = self.connection else { return };
+        if !self.dialer.demote_fallbacks(endpoint.node) {
+            self.fallback_start = None;
+        } else if self.fallback_start.get_or_insert_with(Instant::now).elapsed()
+            >= FALLBACK_DURATION
+        {
+            (self.connection, self.fallback_start) = (None, None);
+        }
+    }
+
     /// Forgets which replicas lack history. Call it when the request changes.
-    pub fn clear_misses(&mut self) {
+    fn clear_misses(&mut self) {
         if std::mem::take(&mut self.misses).earliest.is_some() {
             self.dialer.end_round();
         }
@@ -203,7 +240,7 @@ impl NodeLink {
             self.repeat_attempts(request, &parse_response, deadline).await
         };
         let mut result = timeout_at(deadline, attempts).await.ok();
-        if result.is_none() && matches!(request, Request::Tail { .. }) {
+        if result.is_none() && request.get_tail_start().is_some() {
             result = self
                 .finish_partial_frame()
                 .await
@@ -247,7 +284,7 @@ impl NodeLink {
         deadline: Instant,
     ) -> Result<T, ClientError> {
         let initial_timeout = match request {
-            Request::Tail { .. } => TAIL_SILENCE_TIMEOUT,
+            Request::Tail { .. } | Request::ShardTail { .. } => TAIL_SILENCE_TIMEOUT,
             Request::LookUp { .. } | Request::Head => GATEWAY_SILENCE_TIMEOUT,
             _ => (self.deadline / 2).clamp(QUERY_SILENCE_TIMEOUT_MIN, SILENCE_TIMEOUT_MAX),
         };

@@ -5,16 +5,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use lanecast_protocol::{
-    Batch, ClientId, ClusterConfig, CommitTime, Epoch, ErrorKind, IdStatus, Position, Request,
-    Response, ResultCode, Role, Transaction, find_time,
+    ClientId, ClusterConfig, Epoch, ErrorKind, IdStatus, Position, Request, Response, Role,
+    TailShard,
 };
 use lanecast_transport::ClientCredentials;
-use tokio::time::Instant;
 
 use crate::connection::build_connector;
 use crate::lookup::look_up_ids;
 use crate::node_link::NodeLink;
-use crate::{ClientError, ClientOptions};
+use crate::{ClientError, ClientOptions, Tail};
 
 /// A state machine's answer to a query.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -136,20 +135,27 @@ impl Reader {
 
     /// Does what [`Reader::tail`] does, for a position `from` that was obtained in `epoch`.
     pub fn tail_in_epoch(&self, from: Position, epoch: Epoch) -> Tail {
-        Tail {
-            link: self.replica_link.select_full_replicas(),
-            next_position: from,
-            epoch,
-            known_head: Position(self.observed_head.load(Ordering::Relaxed)),
-            unserved_duration: Duration::ZERO,
-        }
+        self.open_tail(&self.replica_link.list_tail_shards(), from, epoch)
+    }
+
+    /// Does what [`Reader::tail_in_epoch`] does, for the lanes of `shard` alone. The shards of one count
+    /// divide the order, so that several processes can read it. A transaction from an archive that was
+    /// written before 0.4.0 is in every shard.
+    pub fn tail_shard(&self, shard: TailShard, from: Position, epoch: Epoch) -> Tail {
+        self.open_tail(&[Some(shard)], from, epoch)
+    }
+
+    fn open_tail(&self, shards: &[Option<TailShard>], from: Position, epoch: Epoch) -> Tail {
+        let known_head = Position(self.observed_head.load(Ordering::Relaxed));
+        Tail::new(&self.replica_link, shards, (from, epoch), known_head)
     }
 
     /// Returns the current epoch. Call it before obtaining the position that it is to describe.
     pub async fn fetch_epoch(&self) -> Result<Epoch, ClientError> {
         // Every restore invalidates `Position(u64::MAX)`, so the error names the epoch, and the
         // tail reads no history.
-        match self.tail(Position(u64::MAX)).receive().await {
+        let first_shard = &self.replica_link.list_tail_shards()[..1];
+        match self.open_tail(first_shard, Position(u64::MAX), Epoch(0)).receive().await {
             Ok(_) => Ok(Epoch(0)),
             Err(ClientError::Restored { resume_epoch, .. }) => Ok(resume_epoch),
             Err(error) => Err(error),
@@ -223,148 +229,4 @@ async fn request_head(
     let head = link.exchange_frames(&Request::Head, parse_response).await?;
     observed_head.store(head.0, Ordering::Relaxed);
     Ok(head)
-}
-
-/// Consecutive visible transactions of the global order; possibly none.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct TailBatch {
-    outcomes: Vec<(Position, ResultCode)>,
-    times: Vec<(Position, CommitTime)>,
-    batch: Batch,
-}
-
-impl TailBatch {
-    /// Returns each transaction with its position and result, in order.
-    pub fn iter(&self) -> impl Iterator<Item = (Position, Transaction<'_>, ResultCode)> {
-        (self.outcomes.iter().zip(self.batch.iter()))
-            .map(|(&(position, result), transaction)| (position, transaction, result))
-    }
-
-    /// Returns the commit time of the transaction of this batch at `position`. Positions from before
-    /// the cluster had commit times have none.
-    pub fn find_time(&self, position: Position) -> Option<CommitTime> {
-        find_time(&self.times, position)
-    }
-}
-
-/// A stream that yields each visible transaction once and in order, across replica failovers.
-pub struct Tail {
-    link: NodeLink,
-    next_position: Position,
-    /// An epoch whose order contains every transaction yielded so far. It increases after a restore
-    /// that has kept them all.
-    epoch: Epoch,
-    /// The order is known to reach this position.
-    known_head: Position,
-    /// How long the calls since the last progress have waited for positions that exist.
-    unserved_duration: Duration,
-}
-
-impl Tail {
-    /// Returns the position below which all visible transactions have been yielded.
-    pub fn get_next_position(&self) -> Position {
-        self.next_position
-    }
-
-    /// Returns the epoch of the last batch and of the next position. Store it with the position.
-    pub fn get_epoch(&self) -> Epoch {
-        self.epoch
-    }
-
-    /// Waits for the next batch. An idle order yields an empty one every 200 ms. After an error
-    /// the stream can be read again, and continues where it was. Cancel-safe.
-    ///
-    /// Fails with [`ClientError::DeadlineExceeded`] once consecutive calls have waited for the
-    /// options' deadline, without progress, for a position that the order is known to have.
-    ///
-    /// Fails with [`ClientError::HistoryUnavailable`] if every replica lacks the next position,
-    /// and at every call with [`ClientError::Restored`] if a restore has changed the order below it.
-    pub async fn receive(&mut self) -> Result<TailBatch, ClientError> {
-        loop {
-            match self.receive_frame().await {
-                Err(ClientError::Request {
-                    kind: ErrorKind::HistoryUnavailable { earliest_position },
-                    message: cause,
-                }) => {
-                    let position = self.next_position;
-                    return Err(ClientError::HistoryUnavailable {
-                        position,
-                        earliest_position,
-                        cause,
-                    });
-                }
-                Err(ClientError::Request {
-                    kind: ErrorKind::Restored { resume_position, epoch },
-                    ..
-                }) if epoch > self.epoch => {
-                    if self.next_position > resume_position {
-                        return Err(ClientError::Restored { resume_position, resume_epoch: epoch });
-                    }
-                    self.epoch = epoch;
-                }
-                result => return result,
-            }
-        }
-    }
-
-    async fn receive_frame(&mut self) -> Result<TailBatch, ClientError> {
-        let (from, previous_duration) = (self.next_position, self.unserved_duration);
-        let request = Request::Tail { from, epoch: self.epoch };
-        let parse_response = |response| parse_tail_frame(response, from);
-        let stopwatch =
-            Stopwatch { total: &mut self.unserved_duration, start_time: Instant::now() };
-        let frame = self.link.receive_answer(&request, previous_duration, parse_response).await;
-        drop(stopwatch);
-        let unserved_duration = std::mem::take(&mut self.unserved_duration);
-        match frame? {
-            TailFrame::Transactions(batch, end) if end > from => {
-                self.next_position = end;
-                self.link.clear_misses();
-                return Ok(batch);
-            }
-            // A partitioned replica reports its own applied position as the end of the order.
-            TailFrame::Transactions(..) if from >= self.known_head => {}
-            TailFrame::Waiting { has_progress: true } => {}
-            TailFrame::Transactions(..) | TailFrame::Waiting { has_progress: false } => {
-                self.unserved_duration = unserved_duration;
-                self.link.record_failure(&format!("it has not read position={from} yet"));
-            }
-        }
-        Ok(TailBatch::default())
-    }
-}
-
-/// Adds its lifetime to `total`, also if the call that holds it is cancelled.
-struct Stopwatch<'a> {
-    total: &'a mut Duration,
-    start_time: Instant,
-}
-
-impl Drop for Stopwatch<'_> {
-    fn drop(&mut self) {
-        *self.total += self.start_time.elapsed();
-    }
-}
-
-enum TailFrame {
-    /// A batch and its end. A replica that is behind the requested position may report a lower end.
-    Transactions(TailBatch, Position),
-    Waiting {
-        has_progress: bool,
-    },
-}
-
-fn parse_tail_frame(response: Response, from: Position) -> Result<TailFrame, String> {
-    let (outcomes, times, end, batch) = match response {
-        Response::Transactions { outcomes, times, end, batch } => (outcomes, times, end, batch),
-        Response::TailWaiting { has_progress } => return Ok(TailFrame::Waiting { has_progress }),
-        _ => return Err("the frame is not a transactions frame".to_owned()),
-    };
-    let is_valid = outcomes.len() == batch.get_count() as usize
-        && outcomes.is_sorted_by(|first, second| first.0 < second.0)
-        && outcomes.iter().all(|(position, _)| (from..end).contains(position));
-    if !is_valid {
-        return Err(format!("the frame's positions do not ascend within {from}..{end}"));
-    }
-    Ok(TailFrame::Transactions(TailBatch { outcomes, times, batch }, end))
 }

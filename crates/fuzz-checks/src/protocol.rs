@@ -22,7 +22,7 @@ pub fn check_batch(input: &[u8]) -> bool {
         check_columns(&batch);
         Some(())
     };
-    let partial = StoredBatch::from_bytes(Bytes::copy_from_slice(input), BatchFormat::Operations)
+    let partial = StoredBatch::from_bytes(Bytes::copy_from_slice(input), BatchFormat::Partial)
         .inspect(|partial| assert!(partial.decompress().is_err()));
     let formats = [BatchFormat::Rows, BatchFormat::CompressedRows, BatchFormat::Columns];
     formats.map(check_form).iter().any(Option::is_some) | partial.is_ok()

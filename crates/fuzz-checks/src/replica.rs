@@ -136,7 +136,11 @@ impl Harness {
             let identity = ClientIdentity { client_id, home_region: "east".to_owned() };
             self.deliver_input(Input::SessionOpened { session: id, identity });
         }
-        let tail_start = if let Request::Tail { from, .. } = request { Some(from) } else { None };
+        let tail_start = match request {
+            // The only lane is in the first shard.
+            Request::ShardTail { shard, .. } if shard.index > 0 => Some(Position(u64::MAX)),
+            ref request => Request::get_tail_start(request),
+        };
         let has_response =
             !matches!(request, Request::SelectStateMachine { .. } | Request::TailPong);
         let Session { id, responses, .. } = &self.sessions[&client_id];

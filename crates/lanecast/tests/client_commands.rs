@@ -98,6 +98,7 @@ impl SerialOrder {
             | Request::CheckedSubmit { .. }
             | Request::Control { .. }
             | Request::RuleStatus
+            | Request::ShardTail { .. }
             | Request::ReplicaList
             | Request::Query { .. }
             | Request::LookUp { .. } => {

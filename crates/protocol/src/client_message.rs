@@ -99,6 +99,8 @@ pub enum Request {
     RuleStatus,
     /// To any role. The transport answers it like a `ProcessStatus`.
     StageTimes,
+    /// A `Tail` of the lanes of `shard`. A transaction whose lane the archive does not state is in every shard.
+    ShardTail { from: Position, epoch: Epoch, shard: crate::TailShard },
 }
 
 /// A frame from a node to a client.
@@ -398,6 +400,23 @@ impl Request {
     pub fn set_wall_clock(&mut self, time_since_epoch: Duration) {
         if let Request::CheckedSubmit { unix_ms, .. } = self {
             *unix_ms = Some(time_since_epoch.as_millis() as u64);
+        }
+    }
+
+    /// Returns a `ShardTail`, or without `shard` a `Tail`.
+    pub fn build_tail(from: Position, epoch: Epoch, shard: Option<crate::TailShard>) -> Request {
+        shard.map_or(Request::Tail { from, epoch }, |shard| Request::ShardTail {
+            from,
+            epoch,
+            shard,
+        })
+    }
+
+    /// Returns the first position of a `Tail` or a `ShardTail`.
+    pub fn get_tail_start(&self) -> Option<Position> {
+        match *self {
+            Request::Tail { from, .. } | Request::ShardTail { from, .. } => Some(from),
+            _ => None,
         }
     }
 

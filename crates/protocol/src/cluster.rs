@@ -127,10 +127,13 @@ pub struct NodeConfig {
     pub statements: bool,
     /// The size beyond which the replica removes its oldest statements.
     pub statement_limit_mib: Option<u64>,
-    /// Whether the node's replica receives only the bytes that its state machine reads. It then serves
-    /// no tails, statements or archive. Every other replica is a *full* one.
+    /// Whether the node's replica receives only the bytes that its state machine, `statements` and
+    /// `tail_shard` need. It then writes no archive. Every other replica is a *full* one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub apply_only: bool,
+    /// The lanes that an apply-only replica receives whole, and whose tails it serves.
+    #[serde(default, with = "crate::tail_shard_text", skip_serializing_if = "Option::is_none")]
+    pub tail_shard: Option<crate::TailShard>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -170,6 +173,11 @@ impl NodeConfig {
     /// Returns whether the node has a replica that receives every byte of every transaction.
     pub fn is_full_replica(&self) -> bool {
         self.roles.contains(&Role::Replica) && !self.apply_only
+    }
+
+    /// Returns whether the node serves a tail of `shard`, or with `None` one of all lanes.
+    pub fn serves_tail(&self, shard: Option<crate::TailShard>) -> bool {
+        self.is_full_replica() || (shard.is_some() && shard == self.tail_shard)
     }
 
     /// Returns the host of `address`. Nodes with equal hosts are on one machine.
@@ -264,13 +272,15 @@ impl ClusterConfig {
         endpoints
     }
 
-    /// Ranks the replicas whose results or hashes `node` subscribes to. At equal distance the apply-only
-    /// ones come first, because full ones are the first to lag under load.
+    /// Ranks the replicas whose results or hashes `node` subscribes to. At equal distance those with
+    /// the least work come first, because full ones, and then those with readers, are the first to lag.
     pub fn rank_result_sources(&self, node: &NodeConfig) -> Vec<Endpoint> {
         let mut endpoints = self.rank_endpoints_for_node(Role::Replica, node);
         endpoints.sort_by_cached_key(|endpoint| {
             let peer = self.find_node(endpoint.node).expect("a ranked endpoint has a node");
-            (peer.id != node.id, self.get_round_trip(&node.region, &peer.region), !peer.apply_only)
+            let has_readers = peer.apply_only && (peer.statements || peer.tail_shard.is_some());
+            let round_trip = self.get_round_trip(&node.region, &peer.region);
+            (peer.id != node.id, round_trip, !peer.apply_only, has_readers)
         });
         endpoints
     }

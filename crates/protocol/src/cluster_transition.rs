@@ -220,6 +220,7 @@ impl ClusterConfig {
                 statements,
                 statement_limit_mib,
                 apply_only,
+                tail_shard,
                 // `validate_transition` refuses a change.
                 id: _,
                 name: _,
@@ -228,7 +229,7 @@ impl ClusterConfig {
                 draining: _,
             } = next;
             restore_keys!(running, roles, address, http_address, metrics_address);
-            restore_keys!(running, statements, statement_limit_mib, apply_only);
+            restore_keys!(running, statements, statement_limit_mib, apply_only, tail_shard);
         }
         keys
     }

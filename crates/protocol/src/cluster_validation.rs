@@ -110,16 +110,18 @@ impl ClusterConfig {
     fn validate_replica_kinds(&self) -> Result<(), ConfigError> {
         let full_replicas = self.nodes.iter().filter(|node| node.is_full_replica());
         let full_regions = BTreeSet::from_iter(full_replicas.map(|node| &node.region));
-        for NodeConfig { name, region, roles, statements, .. } in
+        for NodeConfig { name, apply_only, tail_shard, .. } in &self.nodes {
+            require!(
+                *apply_only || tail_shard.is_none(),
+                "node {name:?} has a tail_shard, which requires apply_only = true"
+            );
+        }
+        for NodeConfig { name, region, roles, .. } in
             self.nodes.iter().filter(|node| node.apply_only)
         {
             require!(
                 roles.contains(&Role::Replica) && !roles.contains(&Role::Relay),
                 "node {name:?} has apply_only = true, which requires the role replica and excludes relay"
-            );
-            require!(
-                !statements,
-                "node {name:?} has apply_only = true and statements = true; statements need a full replica"
             );
             require!(
                 !full_regions.is_empty(),

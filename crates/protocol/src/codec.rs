@@ -13,7 +13,7 @@ use crate::{Batch, BatchFormat, StoredBatch};
 
 const COMPRESSED_FLAG: u32 = 1 << 31;
 const COLUMNS_FLAG: u32 = 1 << 30;
-const OPERATIONS_FLAG: u32 = COMPRESSED_FLAG | COLUMNS_FLAG;
+const PARTIAL_FLAG: u32 = COMPRESSED_FLAG | COLUMNS_FLAG;
 
 /// A value with a wire or disk encoding.
 pub trait Message: Serialize + DeserializeOwned {
@@ -23,7 +23,7 @@ pub trait Message: Serialize + DeserializeOwned {
     /// Does the same with each [`StoredBatch`]. They follow the plain batches.
     fn visit_stored_batches(&mut self, _visit: &mut dyn FnMut(&mut StoredBatch)) {}
 
-    /// Returns whether its stored batches may have [`BatchFormat::Operations`].
+    /// Returns whether its stored batches may have [`BatchFormat::Partial`].
     fn allows_partial_batches(&self) -> bool {
         false
     }
@@ -59,7 +59,7 @@ pub fn encode_message<M: Message>(mut message: M, head: &mut Vec<u8>, batches: &
             BatchFormat::Rows => 0,
             BatchFormat::CompressedRows => COMPRESSED_FLAG,
             BatchFormat::Columns => COLUMNS_FLAG,
-            BatchFormat::Operations => OPERATIONS_FLAG,
+            BatchFormat::Partial => PARTIAL_FLAG,
         };
         add_batch(batch.as_bytes(), flag);
     });
@@ -103,7 +103,7 @@ pub fn decode_message<M: Message>(frame: &Bytes) -> Result<M, DecodeError> {
         let word = u32::from_le_bytes(word);
         let (flag, format) = match word & (COMPRESSED_FLAG | COLUMNS_FLAG) {
             _ if index < plain_count => (0, BatchFormat::Rows),
-            OPERATIONS_FLAG if allows_partial => (OPERATIONS_FLAG, BatchFormat::Operations),
+            PARTIAL_FLAG if allows_partial => (PARTIAL_FLAG, BatchFormat::Partial),
             COMPRESSED_FLAG => (COMPRESSED_FLAG, BatchFormat::CompressedRows),
             COLUMNS_FLAG => (COLUMNS_FLAG, BatchFormat::Columns),
             _ => (0, BatchFormat::Rows),

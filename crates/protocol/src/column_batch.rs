@@ -1,7 +1,7 @@
 //! A batch as a header and three columns: operations, IDs and memos. See `docs/storage.md`.
 //!
 //! The header has each column's checksum, and an entry's chain hash covers the header. The header and
-//! the operations can therefore be verified without the rest.
+//! the first columns can therefore be verified without the rest.
 //!
 //! Invariant: columns with correct checksums join to their leader's records, because
 //! [`ColumnBatch::split`] computes the checksums first and then tests the round trip.
@@ -106,7 +106,7 @@ impl Header {
     }
 }
 
-/// A header with valid lengths, and either the operations or all columns. Cloning shares the bytes.
+/// A header with valid lengths, and one to three columns. Cloning shares the bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct ColumnBatch(Bytes);
 
@@ -182,8 +182,8 @@ impl ColumnBatch {
         );
     }
 
-    /// Checks the header, and that `bytes` end with `last_column`.
-    pub fn from_bytes(bytes: Bytes, last_column: Column) -> Result<ColumnBatch, DecodeError> {
+    /// Checks the header, and that `bytes` end with one of `last_columns`.
+    pub fn from_bytes(bytes: Bytes, last_columns: &[Column]) -> Result<ColumnBatch, DecodeError> {
         let length = bytes.len();
         let header = (bytes.get(..HEADER_BYTES).map(Header::read_header))
             .ok_or_else(|| build_error(format!("length={length} lacks a header")))?;
@@ -191,9 +191,9 @@ impl ColumnBatch {
             let lengths = header.columns.map(|column| (column.stored_bytes, column.plain_bytes));
             return Err(build_error(format!("count={} cannot have {lengths:?}", header.count)));
         }
-        if header.get_end_offset(last_column) != length {
+        if last_columns.iter().all(|&column| header.get_end_offset(column) != length) {
             return Err(build_error(format!(
-                "length={length} is not the end of column={last_column:?}"
+                "length={length} is not the end of any of columns={last_columns:?}"
             )));
         }
         Ok(ColumnBatch(bytes))
@@ -225,20 +225,38 @@ impl ColumnBatch {
         memos.stored_bytes != memos.plain_bytes
     }
 
-    /// Returns the selection that the operations satisfy.
-    pub fn get_operation_selection(&self) -> ColumnSelection {
-        ColumnSelection::Operations { split_fingerprint: self.read_header().split_fingerprint }
+    /// Returns the last column of `selection`, unless that needs all columns or names another split.
+    pub fn find_last_column(&self, selection: ColumnSelection) -> Option<Column> {
+        let (fingerprint, column) = match selection {
+            ColumnSelection::All => return None,
+            ColumnSelection::Operations { split_fingerprint } => {
+                (split_fingerprint, Column::Operations)
+            }
+            ColumnSelection::OperationsAndIds { split_fingerprint } => {
+                (split_fingerprint, Column::Ids)
+            }
+        };
+        (fingerprint == self.read_header().split_fingerprint).then_some(column)
     }
 
-    /// Returns the size that decompressing the operations produces, or 0 if they are plain.
-    pub fn count_compressed_operation_bytes(&self) -> usize {
-        let ColumnHeader { stored_bytes, plain_bytes, .. } = self.read_header().columns[0];
-        if stored_bytes == plain_bytes { 0 } else { plain_bytes }
+    pub fn has_column(&self, column: Column) -> bool {
+        self.read_header().get_end_offset(column) <= self.0.len()
     }
 
-    /// Returns the header and the operations, without a copy.
-    pub fn slice_operations(&self) -> ColumnBatch {
-        ColumnBatch(self.0.slice(..self.read_header().get_end_offset(Column::Operations)))
+    /// Returns the size that decoding the columns through `last_column` writes.
+    pub fn count_decoded_bytes(&self, last_column: Column) -> usize {
+        let columns = self.read_header().columns;
+        let ColumnHeader { stored_bytes, plain_bytes, .. } = columns[0];
+        if last_column == Column::Operations && stored_bytes == plain_bytes {
+            return 0;
+        }
+        columns[..=last_column as usize].iter().map(|column| column.plain_bytes).sum()
+    }
+
+    /// Returns the header and the present columns through `last_column`, without a copy.
+    pub fn slice_columns(&self, last_column: Column) -> ColumnBatch {
+        let end_offset = self.read_header().get_end_offset(last_column);
+        ColumnBatch(self.0.slice(..end_offset.min(self.0.len())))
     }
 
     /// Returns the hash that stands for the whole batch, in constant time.
@@ -334,6 +352,16 @@ impl ColumnBatch {
             visit(Transaction { payload: &payload, ..operation });
         })
         .map(drop)
+    }
+
+    /// Returns the transactions without their memos, and the operation column.
+    pub fn join_ids(&self) -> Result<(Batch, OperationColumn), DecodeError> {
+        let mut records = Vec::with_capacity(self.count_decoded_bytes(Column::Ids));
+        let operations = self.visit_identified_operations(|operation| {
+            write_record(operation, &[], &mut records);
+            Some(())
+        })?;
+        Ok((Batch::from_records(records, self.get_count()), operations))
     }
 
     /// Returns the whole transactions, and the operation column.

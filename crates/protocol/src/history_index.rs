@@ -43,7 +43,14 @@ pub trait HistoryIndex {
     /// peer's snapshot and in a new epoch.
     fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>);
 
-    /// Gives the whole transactions of the batch that [`crate::StateMachine::apply_batch`] has just applied.
+    /// Returns whether the index reads what follows the operation in a payload. If not, an apply-only
+    /// replica does not receive those bytes. The value must not change while the replica runs.
+    fn needs_memos(&self) -> bool {
+        true
+    }
+
+    /// Gives the transactions of the batch that [`crate::StateMachine::apply_batch`] has just applied,
+    /// with their IDs. They are whole if `needs_memos` holds.
     fn index_batch(&mut self, _first_position: Position, _batch: &Batch, _results: &[ResultCode]) {}
 
     /// Reports that another replica has this one's hashes at `end`. Before the first `open_index`, it reports

@@ -54,6 +54,7 @@ mod stage_times;
 mod state_machine;
 mod status;
 mod stored_batch;
+mod tail_shard;
 mod time;
 mod word_checksum;
 mod zstd_frame;
@@ -115,5 +116,6 @@ pub use stage_times::{STAGE_BOUNDS_US, Stage, StageHistogram, StageSample, Stage
 pub use state_machine::{DeferredAnswer, QueryError, StateDigest, StateMachine, TIMER_PAYLOAD_TAG};
 pub use status::*;
 pub use stored_batch::{BatchFormat, StoredBatch};
+pub use tail_shard::{InvalidShard, TAIL_SHARD_COUNT_MAX, TailShard, tail_shard_text};
 pub use time::Timestamp;
 pub use word_checksum::{Checked, WordChecksum};

@@ -34,12 +34,27 @@ pub enum ColumnSelection {
         #[serde(with = "postcard::fixint::le")]
         split_fingerprint: u64,
     },
+    /// Those and the IDs.
+    OperationsAndIds {
+        #[serde(with = "postcard::fixint::le")]
+        split_fingerprint: u64,
+    },
 }
 
 impl ColumnSelection {
     /// Returns whether a node that receives this selection can serve a consumer of `other`.
     pub fn includes_selection(self, other: ColumnSelection) -> bool {
-        self == ColumnSelection::All || self == other
+        self == ColumnSelection::All || self == other || self == other.add_ids()
+    }
+
+    /// Returns the least selection that includes this one and the IDs.
+    pub fn add_ids(self) -> ColumnSelection {
+        match self {
+            ColumnSelection::Operations { split_fingerprint } => {
+                ColumnSelection::OperationsAndIds { split_fingerprint }
+            }
+            ColumnSelection::All | ColumnSelection::OperationsAndIds { .. } => self,
+        }
     }
 }
 
@@ -104,7 +119,7 @@ pub(crate) fn build_operation_record(client_id: ClientId, operation: &[u8]) -> T
 
 /// Calls [`StateMachine::apply_batch`] with the part of `batch` that `state_machine` has declared, and passes
 /// all of it to any history index. `stored_operations`, which must be those of `batch`, save a copy
-/// if they have its split. Without a history index, `batch` may then be their records.
+/// if they have its split. `batch` may then lack the columns that no history index reads.
 pub fn apply_declared_columns(
     state_machine: &mut (impl StateMachine + ?Sized),
     first_position: Position,

@@ -160,7 +160,9 @@ impl Outbox {
             Request::Query { .. } | Request::EpochQuery { .. } => {
                 refuse("only a replica accepts a Query request")
             }
-            Request::Tail { .. } => refuse("only a replica accepts a Tail request"),
+            Request::Tail { .. } | Request::ShardTail { .. } => {
+                refuse("only a replica accepts a Tail request")
+            }
             Request::ReplicaList => refuse("only a replica accepts a ReplicaList request"),
             Request::TailPong => refuse("only a replica accepts a TailPong request"),
             Request::ProcessStatus => refuse("only the transport answers a ProcessStatus request"),

@@ -29,9 +29,9 @@ pub enum BatchFormat {
     CompressedRows,
     /// Operations, IDs and memos, each of which may be compressed.
     Columns,
-    /// The header and the operations of [`BatchFormat::Columns`]. Only a feed carries this form, and
-    /// [`crate::Entry::has_valid_content`] rejects it, so it cannot enter a log.
-    Operations,
+    /// The header, the operations and perhaps the IDs of [`BatchFormat::Columns`]. Only a feed carries this
+    /// form, and [`crate::Entry::has_valid_content`] rejects it, so it cannot enter a log.
+    Partial,
 }
 
 /// Cloning shares the bytes.
@@ -45,8 +45,8 @@ enum BatchEncoding {
     Compressed(Bytes),
     /// Has all columns.
     Columns(ColumnBatch),
-    /// Has only the first column.
-    Operations(ColumnBatch),
+    /// Lacks the memos.
+    Partial(ColumnBatch),
 }
 
 struct Header {
@@ -111,10 +111,12 @@ impl StoredBatch {
         match format {
             BatchFormat::Rows => Batch::from_bytes(bytes).map(StoredBatch::from),
             BatchFormat::CompressedRows => StoredBatch::from_compressed_rows(bytes),
-            BatchFormat::Columns => (ColumnBatch::from_bytes(bytes, Column::Memos))
+            BatchFormat::Columns => (ColumnBatch::from_bytes(bytes, &[Column::Memos]))
                 .map(|columns| StoredBatch(BatchEncoding::Columns(columns))),
-            BatchFormat::Operations => (ColumnBatch::from_bytes(bytes, Column::Operations))
-                .map(|columns| StoredBatch(BatchEncoding::Operations(columns))),
+            BatchFormat::Partial => {
+                (ColumnBatch::from_bytes(bytes, &[Column::Operations, Column::Ids]))
+                    .map(|columns| StoredBatch(BatchEncoding::Partial(columns)))
+            }
         }
     }
 
@@ -134,9 +136,7 @@ impl StoredBatch {
         match &self.0 {
             BatchEncoding::Plain(batch) => batch.as_bytes(),
             BatchEncoding::Compressed(bytes) => bytes,
-            BatchEncoding::Columns(columns) | BatchEncoding::Operations(columns) => {
-                columns.as_bytes()
-            }
+            BatchEncoding::Columns(columns) | BatchEncoding::Partial(columns) => columns.as_bytes(),
         }
     }
 
@@ -145,48 +145,59 @@ impl StoredBatch {
             BatchEncoding::Plain(_) => BatchFormat::Rows,
             BatchEncoding::Compressed(_) => BatchFormat::CompressedRows,
             BatchEncoding::Columns(_) => BatchFormat::Columns,
-            BatchEncoding::Operations(_) => BatchFormat::Operations,
+            BatchEncoding::Partial(_) => BatchFormat::Partial,
         }
     }
 
     fn as_columns(&self) -> Option<&ColumnBatch> {
         match &self.0 {
             BatchEncoding::Plain(_) | BatchEncoding::Compressed(_) => None,
-            BatchEncoding::Columns(columns) | BatchEncoding::Operations(columns) => Some(columns),
+            BatchEncoding::Columns(columns) | BatchEncoding::Partial(columns) => Some(columns),
         }
     }
 
-    /// Returns the columns if they have the operations that `selection` names.
-    fn find_selected_columns(&self, selection: ColumnSelection) -> Option<&ColumnBatch> {
-        self.as_columns().filter(|columns| columns.get_operation_selection() == selection)
+    /// Returns the columns and the last one that `selection` names, if it names only some of this split.
+    fn find_selected_columns(&self, selection: ColumnSelection) -> Option<(&ColumnBatch, Column)> {
+        let columns = self.as_columns()?;
+        Some((columns, columns.find_last_column(selection)?))
     }
 
     /// Returns the least of this batch that satisfies `selection`, in constant time. Rows, and the columns of
     /// another split, stay whole.
     pub fn select_columns(&self, selection: ColumnSelection) -> StoredBatch {
         match self.find_selected_columns(selection) {
-            Some(columns) => StoredBatch(BatchEncoding::Operations(columns.slice_operations())),
+            Some((columns, last)) => {
+                StoredBatch(BatchEncoding::Partial(columns.slice_columns(last)))
+            }
             None => self.clone(),
         }
     }
 
     /// Returns whether this batch has all that `selection` names.
     pub fn satisfies_selection(&self, selection: ColumnSelection) -> bool {
-        self.get_format() != BatchFormat::Operations
-            || self.find_selected_columns(selection).is_some()
+        self.get_format() != BatchFormat::Partial
+            || (self.find_selected_columns(selection))
+                .is_some_and(|(columns, last)| columns.has_column(last))
     }
 
-    /// Returns the operation column if `selection` names it. It reads no other column, and copies
-    /// only compressed operations. Has the requirements of `to_batch`.
-    pub fn decode_operations(&self, selection: ColumnSelection) -> Option<OperationColumn> {
-        let outcome = self.find_selected_columns(selection)?.decode_operations();
+    /// Returns the records of the columns that `selection` names and the operation column, unless that
+    /// needs the whole batch. Plain operations alone are not copied. Has the requirements of `to_batch`.
+    pub fn decode_columns(&self, selection: ColumnSelection) -> Option<(Batch, OperationColumn)> {
+        let outcome = match self.find_selected_columns(selection)? {
+            (columns, Column::Operations) => {
+                columns.decode_operations().map(|column| (column.as_records().clone(), column))
+            }
+            (columns, _) => {
+                columns.join_ids().map(|(batch, column)| (self.add_copy_checksum(batch), column))
+            }
+        };
         Some(outcome.unwrap_or_else(|error| self.report_corruption(error)))
     }
 
     /// Returns the size that decompressing or joining the columns of `selection` produces.
     pub fn count_decoded_bytes(&self, selection: ColumnSelection) -> usize {
         match self.find_selected_columns(selection) {
-            Some(columns) => columns.count_compressed_operation_bytes(),
+            Some((columns, last)) => columns.count_decoded_bytes(last),
             None if self.get_format() == BatchFormat::Rows => 0,
             None => self.get_record_bytes(),
         }
@@ -207,7 +218,7 @@ impl StoredBatch {
         match &self.0 {
             BatchEncoding::Plain(batch) => batch.get_count(),
             BatchEncoding::Compressed(bytes) => read_header(bytes).count,
-            BatchEncoding::Columns(columns) | BatchEncoding::Operations(columns) => {
+            BatchEncoding::Columns(columns) | BatchEncoding::Partial(columns) => {
                 columns.get_count()
             }
         }
@@ -218,7 +229,7 @@ impl StoredBatch {
         match &self.0 {
             BatchEncoding::Plain(batch) => batch.as_bytes().len(),
             BatchEncoding::Compressed(bytes) => read_header(bytes).record_bytes,
-            BatchEncoding::Columns(columns) | BatchEncoding::Operations(columns) => {
+            BatchEncoding::Columns(columns) | BatchEncoding::Partial(columns) => {
                 columns.get_record_bytes()
             }
         }
@@ -233,7 +244,7 @@ impl StoredBatch {
         match &self.0 {
             BatchEncoding::Plain(batch) => checksum(CrcAlgorithm::Crc64Nvme, batch.as_bytes()),
             BatchEncoding::Compressed(bytes) => checksum(CrcAlgorithm::Crc64Nvme, bytes) ^ 1,
-            BatchEncoding::Columns(columns) | BatchEncoding::Operations(columns) => {
+            BatchEncoding::Columns(columns) | BatchEncoding::Partial(columns) => {
                 columns.compute_header_hash()
             }
         }
@@ -246,7 +257,7 @@ impl StoredBatch {
             BatchEncoding::Compressed(bytes) => {
                 read_header(bytes).checksum == crc32_iscsi(&bytes[4..])
             }
-            BatchEncoding::Columns(columns) | BatchEncoding::Operations(columns) => {
+            BatchEncoding::Columns(columns) | BatchEncoding::Partial(columns) => {
                 columns.has_valid_checksums()
             }
         }
@@ -261,10 +272,15 @@ impl StoredBatch {
 
     /// Like `to_batch_and_operations`, with a checksum that continues those of this batch.
     pub fn to_checksummed_batch(&self) -> (Batch, Option<OperationColumn>) {
-        let (mut batch, operations) = self.to_batch_and_operations();
+        let (batch, operations) = self.to_batch_and_operations();
+        (self.add_copy_checksum(batch), operations)
+    }
+
+    /// Gives `batch`, which was decoded from this one, a checksum that continues those of this one.
+    fn add_copy_checksum(&self, mut batch: Batch) -> Batch {
         batch.add_checksum();
         assert!(self.has_valid_checksum(), "{batch:?} is corrupt in this process's memory");
-        (batch, operations)
+        batch
     }
 
     /// Returns the transactions. Allocates at most three times `get_record_bytes()`, whatever a frame holds.
@@ -284,7 +300,7 @@ impl StoredBatch {
                 }
                 Ok((batch, None))
             }
-            BatchEncoding::Columns(columns) | BatchEncoding::Operations(columns) => {
+            BatchEncoding::Columns(columns) | BatchEncoding::Partial(columns) => {
                 columns.join_columns().map(|(batch, operations)| (batch, Some(operations)))
             }
         }
@@ -340,7 +356,7 @@ impl fmt::Debug for StoredBatch {
             BatchEncoding::Plain(batch) => return batch.fmt(formatter),
             BatchEncoding::Compressed(_) => "compressed_bytes",
             BatchEncoding::Columns(_) => "column_bytes",
-            BatchEncoding::Operations(_) => "operation_bytes",
+            BatchEncoding::Partial(_) => "partial_bytes",
         };
         let (count, record_bytes) = (self.get_count(), self.get_record_bytes());
         let length = self.as_bytes().len();

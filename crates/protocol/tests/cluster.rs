@@ -197,7 +197,7 @@ fn readers_of_all_bytes_require_full_replicas() {
     };
     assert_refused(|config| config.nodes[2].apply_only = true, "requires the role replica");
     assert_refused(|config| config.nodes[3].roles.push(Role::Relay), "excludes relay");
-    assert_refused(|config| config.nodes[3].statements = true, "statements need a full replica");
+    assert_refused(|config| config.nodes[0].tail_shard = "1/2".parse().ok(), "requires apply_only");
     assert_refused(
         |config| (config.nodes[0].apply_only, config.nodes[1].apply_only) = (true, true),
         "tails and exports need a full replica",
@@ -233,4 +233,17 @@ fn kind_of_a_replica_changes_at_its_next_start() {
     running.validate_transition(&next).unwrap();
     assert_eq!(next.restore_startup_keys(&running, NodeId(3)), ["apply_only"]);
     assert!(next.nodes[3].apply_only);
+    next.nodes[3].tail_shard = "1/2".parse().ok();
+    assert_eq!(next.restore_startup_keys(&running, NodeId(3)), ["tail_shard"]);
+}
+
+#[test]
+fn apply_only_replica_may_have_statements_and_a_shard_on_one_line() {
+    let mut config = create_mixed_config();
+    (config.nodes[3].statements, config.nodes[3].tail_shard) = (true, "2/4".parse().ok());
+    let text = config.to_toml();
+    assert!(text.contains("\ntail_shard = \"2/4\"\n"), "{text}");
+    assert_eq!(ClusterConfig::from_toml(&text).unwrap(), config);
+    let error = ClusterConfig::from_toml(&text.replace("2/4", "5/4")).unwrap_err();
+    assert!(format!("{error:?}").contains("is not NUMBER/COUNT"), "{error:?}");
 }

@@ -183,7 +183,7 @@ fn a_partial_entry_covers_the_memos_that_it_lacks() {
         build_entry(StoredBatch::split(&build_batch(&[payload]), SPLIT, 1))
             .select_columns(selection)
     });
-    assert_eq!(first.batch.decode_operations(selection), second.batch.decode_operations(selection));
+    assert_eq!(first.batch.decode_columns(selection), second.batch.decode_columns(selection));
     assert_ne!(first.compute_id(), second.compute_id());
     first.batch = second.batch;
     assert!(!first.has_valid_columns(selection));
@@ -197,7 +197,7 @@ fn a_partial_entry_is_valid_only_in_a_feed_of_its_split() {
             let prefixes = (0..=bytes.len()).map(|length| bytes.slice(..length));
             prefixes.flat_map(|prefix| StoredBatch::from_bytes(prefix, format)).count()
         };
-        assert_eq!([BatchFormat::Columns, BatchFormat::Operations].map(count_prefixes), [1, 1]);
+        assert_eq!([BatchFormat::Columns, BatchFormat::Partial].map(count_prefixes), [1, 2]);
         let partial = entry.select_columns(SPLIT.select_operations());
         let selections =
             [SPLIT.select_operations(), OTHER_SPLIT.select_operations(), ColumnSelection::All];
@@ -217,7 +217,7 @@ fn rows_and_the_columns_of_another_split_stay_whole() {
     let batch = build_batch(&[b"\x01ab memo"]);
     for stored in [StoredBatch::split(&batch, OTHER_SPLIT, 1), batch.into()] {
         assert_eq!(stored.select_columns(SPLIT.select_operations()), stored);
-        assert_eq!(stored.decode_operations(SPLIT.select_operations()), None);
+        assert_eq!(stored.decode_columns(SPLIT.select_operations()), None);
     }
 }
 
@@ -275,13 +275,43 @@ proptest! {
         let entry = build_entry(StoredBatch::split(&batch, SPLIT, SAVINGS[saving_index]));
         let selection = SPLIT.select_operations();
         let sent = entry.select_columns(selection);
-        prop_assert_eq!(sent.batch.get_format(), BatchFormat::Operations);
+        prop_assert_eq!(sent.batch.get_format(), BatchFormat::Partial);
         prop_assert_eq!(sent.batch.as_bytes().as_ptr(), entry.batch.as_bytes().as_ptr());
         prop_assert_eq!(&sent.select_columns(selection), &sent);
         let partial = decode_feed_entry(&encode_to_vec(build_feed(sent)).into()).unwrap();
         prop_assert!(partial.has_valid_columns(selection));
         prop_assert_eq!(partial.compute_id(), entry.compute_id());
-        let column = partial.batch.decode_operations(selection).unwrap();
+        let (records, column) = partial.batch.decode_columns(selection).unwrap();
         prop_assert_eq!(column.get_records(SPLIT), Some(&SPLIT.extract_operations(&batch)));
+        prop_assert_eq!(column.as_records(), &records);
+    }
+
+    #[test]
+    fn an_entry_with_ids_has_the_transactions_without_their_memos(
+        batch in generate_batch(),
+        saving_index in 0..SAVINGS.len(),
+    ) {
+        let entry = build_entry(StoredBatch::split(&batch, SPLIT, SAVINGS[saving_index]));
+        let (operations, selection) = (SPLIT.select_operations(), SPLIT.select_operations().add_ids());
+        let sent = encode_to_vec(build_feed(entry.select_columns(selection)));
+        let partial = decode_feed_entry(&sent.into()).unwrap();
+        let selections =
+            [operations, selection, OTHER_SPLIT.select_operations().add_ids(), ColumnSelection::All];
+        let validity = selections.map(|columns| partial.has_valid_columns(columns));
+        prop_assert_eq!(validity, [true, true, false, false]);
+        prop_assert_eq!(selections.map(|columns| selection.includes_selection(columns)), validity);
+        prop_assert!(!operations.includes_selection(selection));
+        prop_assert!(!partial.select_columns(operations).has_valid_columns(selection));
+        prop_assert_eq!(partial.compute_id(), entry.compute_id());
+        let expected = Batch::from_iter(batch.iter().map(|transaction| {
+            Transaction { payload: SPLIT.split_payload(transaction.payload).0, ..transaction }
+        }));
+        prop_assert_eq!(partial.batch.decode_columns(selection).unwrap().0, expected);
+
+        let mut bytes = partial.batch.as_bytes().to_vec();
+        *bytes.last_mut().unwrap() ^= 1;
+        let mut damaged = partial;
+        damaged.batch = StoredBatch::from_bytes(bytes.into(), BatchFormat::Partial).unwrap();
+        prop_assert!(!damaged.has_valid_columns(selection));
     }
 }

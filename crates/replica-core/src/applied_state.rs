@@ -6,18 +6,18 @@ use std::io;
 use std::sync::Arc;
 
 use lanecast_protocol::{
-    Batch, ClusterConfig, ColumnSelection, CommitTime, OperationColumn, OrderChain, Position,
-    ResultCode, Round, RuleVersion, SnapshotManifest, StateMachine, StateSample, StoredBatch,
-    apply_ordered_columns, check_rule_version,
+    Batch, ClusterConfig, CommitTime, OperationColumn, OrderChain, Position, ResultCode, Round,
+    RuleVersion, SnapshotManifest, StateMachine, StateSample, StoredBatch, apply_ordered_columns,
+    check_rule_version,
 };
 use lanecast_storage::disk::DiskFile;
 
-use crate::recent_batches::RecentBatches;
+use crate::recent_batches::{RecentBatch, RecentBatches};
 use crate::result_log::ResultLog;
 use crate::sample_file::STORED_SAMPLE_COUNT_MAX;
 use crate::sample_log::SampleLog;
 use crate::snapshot::format::{StateReader, StoredSnapshot};
-use crate::stream::{OrderedBatch, StreamCursor};
+use crate::stream::{LaneColumns, OrderedBatch, StreamCursor};
 
 /// A batch that the state machine has just applied.
 #[derive(Clone, Copy, Debug)]
@@ -25,8 +25,8 @@ pub struct AppliedBatch<'a> {
     pub first_position: Position,
     pub time: Option<CommitTime>,
     pub batch: &'a Batch,
-    /// If false, each transaction of `batch` has an empty ID, and its operation as its payload. That always
-    /// holds on an apply-only replica, and may hold unless [`crate::ReplicaHost::needs_whole_transactions`].
+    /// If false, each transaction of `batch` has an empty ID, and its operation as its payload. That may
+    /// hold on an apply-only replica, and on any other unless [`crate::ReplicaHost::needs_whole_transactions`].
     pub is_whole: bool,
     /// All columns of `batch`, if it is not whole and the replica has them.
     pub unjoined: Option<&'a StoredBatch>,
@@ -43,8 +43,8 @@ pub(crate) struct AppliedState<S> {
     /// The version at position 0.
     pub initial_rule_version: RuleVersion,
     /// What this replica receives of the order.
-    pub columns: ColumnSelection,
-    /// Stays empty unless `columns` are all.
+    pub columns: LaneColumns,
+    /// Has the transactions of the lanes that `columns` take whole, and stays empty if there are none.
     pub recent: RecentBatches,
     /// What the last [`AppliedBatch`] refers to.
     last_batch: Batch,
@@ -62,7 +62,7 @@ impl<S: StateMachine> AppliedState<S> {
         result_file: Arc<dyn DiskFile>,
         stored_samples: Vec<StateSample>,
         config: &ClusterConfig,
-        columns: ColumnSelection,
+        columns: LaneColumns,
     ) -> io::Result<AppliedState<S>> {
         let rule_version = config.cluster_id.get_initial_rule_version(state_machine.get_name());
         check_rule_version(&state_machine, rule_version).map_err(io::Error::other)?;
@@ -174,7 +174,7 @@ impl<S: StateMachine> AppliedState<S> {
     /// Applies the next batch and appends its rejections to `rejections`.
     pub fn apply_batch(
         &mut self,
-        mut ordered: OrderedBatch,
+        ordered: OrderedBatch,
         rejections: &mut Vec<(Position, ResultCode)>,
     ) -> io::Result<AppliedBatch<'_>> {
         let first_position = ordered.first_position;
@@ -185,7 +185,7 @@ impl<S: StateMachine> AppliedState<S> {
             self.record_snapshot_sample(applied_round);
         }
         let (state_machine, results) = (&mut self.state_machine, &mut self.results);
-        let input = (first_position, ordered.time, &ordered.batch, ordered.operations.take());
+        let input = (first_position, ordered.time, &ordered.batch, ordered.operations.clone());
         let (time, activation) =
             apply_and_log_batch(state_machine, &mut self.result_log, input, results, rejections)?;
         if let Some(rule_version) = activation {
@@ -202,15 +202,19 @@ impl<S: StateMachine> AppliedState<S> {
     /// Updates `recent` and `last_batch`. Returns whether the latter has whole transactions.
     fn retain_batch(&mut self, mut ordered: OrderedBatch) -> bool {
         let unjoined = ordered.unjoined.take();
-        let mut is_whole = unjoined.is_none();
-        if self.columns == ColumnSelection::All {
-            self.last_unjoined.clone_from(&unjoined);
+        let (is_whole, is_retained) = (unjoined.is_none(), self.columns.is_whole(ordered.lane));
+        self.last_unjoined = unjoined.clone().filter(|_| is_retained);
+        if is_retained {
             let stored = unjoined.unwrap_or_else(|| ordered.batch.clone().into());
-            self.recent.push_batch(ordered.with_batch(stored));
-        } else if let Some(split) = self.state_machine.get_payload_split().filter(|_| is_whole) {
-            (ordered.batch, is_whole) = (split.extract_operations(&ordered.batch), false);
+            self.recent.push_batch(ordered.with_batch(RecentBatch::Whole(stored)));
+        } else if self.columns.has_whole_lanes() {
+            let count = ordered.batch.get_count();
+            self.recent.push_batch(ordered.with_batch(RecentBatch::Omitted { count }));
         }
-        self.last_batch = ordered.batch;
+        self.last_batch = match ordered.operations.filter(|_| !is_whole) {
+            Some(operations) => operations.as_records().clone(),
+            None => ordered.batch,
+        };
         is_whole
     }
 }

@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanecast_protocol::{ClusterConfig, ColumnSelection, NodeConfig, Outbox, Timestamp};
+use lanecast_protocol::{ClusterConfig, NodeConfig, Outbox, Timestamp};
 
-use crate::stream::{OrderedBatch, OrderedStream, StreamCursor, StreamKind, StreamOptions};
+use crate::stream::{
+    LaneColumns, OrderedBatch, OrderedStream, StreamCursor, StreamKind, StreamOptions,
+};
 
 const LANE_CREDIT_BYTES_MIN: usize = 64 << 10;
 /// History is served after live traffic, so its sources have a longer timeout.
@@ -36,12 +38,22 @@ impl HistorySource {
         self.config = config;
     }
 
+    /// Opens a reader of whole transactions.
     pub fn open_reader(&mut self, now: Timestamp, start: &StreamCursor) -> HistoryReader {
+        self.open_column_reader(now, start, LaneColumns::ALL)
+    }
+
+    pub fn open_column_reader(
+        &mut self,
+        now: Timestamp,
+        start: &StreamCursor,
+        columns: LaneColumns,
+    ) -> HistoryReader {
         self.last_stream_id = self.last_stream_id.wrapping_add(1);
         let options = StreamOptions {
             stream_id: self.last_stream_id,
             kind: StreamKind::History,
-            columns: ColumnSelection::All,
+            columns,
             lane_credit_bytes: (self.credit_bytes / self.config.lanes.len())
                 .max(LANE_CREDIT_BYTES_MIN),
             failure_timeout: FAILURE_TIMEOUT.max(self.config.get_failure_timeout()),

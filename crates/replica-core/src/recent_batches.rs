@@ -5,6 +5,7 @@
 //! that window grows slowly, and only where it is used. See `journal/subscribers.md`.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use lanecast_protocol::{Position, Round, StoredBatch, Timestamp};
@@ -26,9 +27,27 @@ const RESIZE_INTERVAL: Duration = Duration::from_millis(50);
 /// The size of a transaction that is assumed while there is no batch.
 const TYPICAL_TRANSACTION_BYTES: u64 = 256;
 
-pub(crate) struct RecentBatches {
+pub(crate) enum RecentBatch {
     /// Columns stay unjoined until a reader needs them.
-    batches: VecDeque<OrderedBatch<StoredBatch>>,
+    Whole(StoredBatch),
+    /// A batch of a lane outside the replica's shard.
+    Omitted { count: u32 },
+}
+
+impl RecentBatch {
+    /// Returns the number and the size of the transactions that it holds.
+    fn measure_content(&self) -> (u64, usize) {
+        match self {
+            RecentBatch::Whole(stored) => (stored.get_count().into(), stored.get_record_bytes()),
+            RecentBatch::Omitted { .. } => (0, 0),
+        }
+    }
+}
+
+pub(crate) struct RecentBatches {
+    batches: VecDeque<OrderedBatch<RecentBatch>>,
+    /// The number and the size of the transactions of the whole batches.
+    transaction_count: u64,
     byte_count: usize,
     failover_round_count: u64,
     /// The present size of the failover window, and whether it has evicted a batch since it changed.
@@ -37,14 +56,19 @@ pub(crate) struct RecentBatches {
     resized_at: Timestamp,
 }
 
-fn get_end_offset(ordered: &OrderedBatch<StoredBatch>) -> u64 {
-    ordered.first_position.0 + u64::from(ordered.batch.get_count())
+fn get_end_offset(ordered: &OrderedBatch<RecentBatch>) -> u64 {
+    let count = match ordered.batch {
+        RecentBatch::Whole(ref stored) => stored.get_count(),
+        RecentBatch::Omitted { count } => count,
+    };
+    ordered.first_position.0 + u64::from(count)
 }
 
 impl RecentBatches {
     pub fn new(round_duration: Duration) -> RecentBatches {
         RecentBatches {
             batches: VecDeque::new(),
+            transaction_count: 0,
             byte_count: 0,
             failover_round_count: FAILOVER_DURATION.div_duration_f64(round_duration) as u64,
             failover_bytes: BASE_BYTES,
@@ -63,26 +87,36 @@ impl RecentBatches {
 
     /// Returns the whole transactions of the batch that holds `position`, and joins them if necessary.
     pub fn read_batch(&self, position: Position) -> Option<OrderedBatch> {
-        let index = self.batches.partition_point(|ordered| get_end_offset(ordered) <= position.0);
-        let ordered = self.batches.get(index).filter(|batch| batch.first_position <= position)?;
-        Some(ordered.with_batch(ordered.batch.to_checksummed_batch().0))
+        self.read_first_batch(position..Position(position.0 + 1))
+    }
+
+    /// Does the same for the first whole batch that holds one of `positions`.
+    pub fn read_first_batch(&self, positions: Range<Position>) -> Option<OrderedBatch> {
+        let Range { start, end } = positions;
+        let index = self.batches.partition_point(|ordered| get_end_offset(ordered) <= start.0);
+        let mut batches = self.batches.range(index..).take_while(|next| next.first_position < end);
+        batches.find_map(|ordered| match &ordered.batch {
+            RecentBatch::Whole(stored) => Some(ordered.with_batch(stored.to_checksummed_batch().0)),
+            RecentBatch::Omitted { .. } => None,
+        })
     }
 
     /// Returns the average size of a transaction.
     pub fn estimate_transaction_bytes(&self) -> u64 {
-        let ends = self.batches.front().zip(self.batches.back());
-        let count = ends.map_or(0, |(first, last)| get_end_offset(last) - first.first_position.0);
-        (self.byte_count as u64).checked_div(count).unwrap_or(TYPICAL_TRANSACTION_BYTES)
+        let mean_bytes = (self.byte_count as u64).checked_div(self.transaction_count);
+        mean_bytes.unwrap_or(TYPICAL_TRANSACTION_BYTES)
     }
 
     pub fn clear_batches(&mut self) {
-        (self.batches, self.byte_count) = Default::default();
+        (self.batches, self.transaction_count, self.byte_count) = Default::default();
     }
 
-    /// Requires that `ordered` is whole, and follows the last batch.
-    pub fn push_batch(&mut self, ordered: OrderedBatch<StoredBatch>) {
+    /// Requires that `ordered` follows the last batch.
+    pub fn push_batch(&mut self, ordered: OrderedBatch<RecentBatch>) {
         self.evict_batches(ordered.round, BASE_ROUND_COUNT_MAX);
-        self.byte_count += ordered.batch.get_record_bytes();
+        let (transaction_count, byte_count) = ordered.batch.measure_content();
+        self.transaction_count += transaction_count;
+        self.byte_count += byte_count;
         self.batches.push_back(ordered);
     }
 
@@ -115,7 +149,9 @@ impl RecentBatches {
                 return;
             }
             self.is_size_limited |= is_in_failover_window;
-            self.byte_count -= oldest.batch.get_record_bytes();
+            let (transaction_count, byte_count) = oldest.batch.measure_content();
+            self.transaction_count -= transaction_count;
+            self.byte_count -= byte_count;
             self.batches.pop_front();
         }
     }
@@ -144,7 +180,9 @@ mod tests {
             entry_hash: ChainHash(0),
             time: None,
             lane: None,
-            batch: StoredBatch::from_bytes(bytes.into(), BatchFormat::Columns).unwrap(),
+            batch: RecentBatch::Whole(
+                StoredBatch::from_bytes(bytes.into(), BatchFormat::Columns).unwrap(),
+            ),
             operations: None,
             unjoined: None,
         });

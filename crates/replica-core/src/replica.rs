@@ -46,7 +46,9 @@ use crate::query_queue::QueryQueue;
 use crate::snapshot::SnapshotStore;
 use crate::snapshot::catalog::{Catalog, Fallback};
 use crate::standing::Standing;
-use crate::stream::{OrderedBatch, OrderedStream, StreamCursor, StreamKind, StreamOptions};
+use crate::stream::{
+    LaneColumns, OrderedBatch, OrderedStream, StreamCursor, StreamKind, StreamOptions,
+};
 use crate::tails::TailSet;
 use base_snapshot::BaseSnapshot;
 use confirmation::ResultPublisher;
@@ -148,8 +150,11 @@ impl<S: StateMachine> Replica<S> {
         store: &SnapshotStore,
     ) -> io::Result<Replica<S>> {
         let columns = match node.apply_only {
-            true => select_applied_columns(&mut state_machine),
-            false => ColumnSelection::All,
+            true => {
+                let other_lanes = select_applied_columns(&mut state_machine);
+                LaneColumns { shard: node.tail_shard, other_lanes }
+            }
+            false => LaneColumns::ALL,
         };
         let mut state = AppliedState::new(
             state_machine,
@@ -383,9 +388,11 @@ impl<S: StateMachine> Replica<S> {
 
 /// Returns the columns that `state_machine` and its history index read.
 fn select_applied_columns(state_machine: &mut impl StateMachine) -> ColumnSelection {
-    match state_machine.get_payload_split() {
-        Some(split) if state_machine.get_history_index().is_none() => split.select_operations(),
-        _ => ColumnSelection::All,
+    let Some(split) = state_machine.get_payload_split() else { return ColumnSelection::All };
+    match state_machine.get_history_index() {
+        None => split.select_operations(),
+        Some(index) if index.needs_memos() => ColumnSelection::All,
+        Some(_) => split.select_operations().add_ids(),
     }
 }
 
@@ -396,7 +403,7 @@ fn open_applied_stream(
     node: &NodeConfig,
     start: &StreamCursor,
     stream_id: u64,
-    columns: ColumnSelection,
+    columns: LaneColumns,
 ) -> OrderedStream {
     let options = StreamOptions::new_live(config, stream_id, StreamKind::Applied);
     OrderedStream::new(now, config, node, start, StreamOptions { columns, ..options })

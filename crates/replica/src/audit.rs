@@ -3,7 +3,7 @@
 //! Each file gets one write per apply pass, before the results of that pass are published. The
 //! files are not synced, and a killed replica may leave a partial last block or line.
 //!
-//! An apply-only replica has no IDs or memos, so its trace has only results, and it writes no history.
+//! An apply-only replica lacks IDs or memos, so its trace has only results, and it writes no history.
 //!
 //! A restore starts new files. Each file that continues a snapshot has a companion `.start` with its
 //! first position and the time of the restore, which covers a replica that applies nothing more.
@@ -75,7 +75,7 @@ impl AuditLog {
         let history_directory = options.history_directory.clone().filter(|_| !is_apply_only);
         if history_directory != options.history_directory {
             tracing::warn!(
-                "a replica with apply_only = true has no IDs, and writes no history file"
+                "a replica with apply_only = true lacks memos, and writes no history file"
             );
         }
         let create_file = |directory: &Option<PathBuf>, kind, extension| {

@@ -4,6 +4,7 @@
 //! cluster file is written only after all credentials are durable.
 
 mod fleet;
+pub(crate) mod replica_kinds;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,10 +26,6 @@ const REGION_COUNT_MAX: usize = 64;
 /// The limit on the nodes of each role, and on those of a fleet.
 const NODE_COUNT_MAX: usize = 4096;
 const BANK_COUNT_MAX: usize = 100_000;
-/// By default, a region with more replicas than this has only [`FULL_REPLICA_COUNT`] full ones.
-const SMALL_REGION_REPLICA_COUNT: usize = 8;
-/// Tails stay in a region while one of this many full replicas is down.
-pub const FULL_REPLICA_COUNT: usize = 2;
 
 /// The shape of a new cluster.
 #[derive(Clone, Debug)]
@@ -40,9 +37,12 @@ pub struct InitOptions {
     pub lane_count: usize,
     pub lane_node_count: usize,
     pub replica_count: usize,
-    /// The first this many replicas of each region are full, and the others apply-only. `None` selects 2 in a
+    /// The first this many replicas of each region are full, and the others apply-only. `None` selects 1 or 2 in a
     /// region with more than 8 replicas of the ledger, unless `fleet` has an apply-only one, and otherwise all.
     pub full_replica_count: Option<usize>,
+    /// The shards of the tails, each of which gets two apply-only replicas per region. `None` selects 4 in a
+    /// region with at least 20 replicas of the ledger, unless `fleet` has a shard, and otherwise 0.
+    pub tail_shard_count: Option<u8>,
     /// Nodes that are only aggregators. With 0 or 1, the first lane nodes of each region have that role.
     pub aggregator_count: usize,
     /// Nodes that are only gateways. With 0 or 1, every lane node has that role.
@@ -62,8 +62,8 @@ pub struct InitOptions {
     /// aggregator or gateway is then the only one.
     pub force: bool,
     pub bank_count: u32,
-    /// Whether the first full replica of each region keeps statements, if the state machine is the ledger. In a single
-    /// region the first two do, since `history = "discard"` needs two copies.
+    /// Whether one replica of each region, apply-only if possible, keeps statements, if the state machine is the
+    /// ledger. In a single region two do, since `history = "discard"` needs two copies.
     pub statements: bool,
     /// One `HOST:PORT` per node: lane nodes, replicas, aggregators, gateways, then relays. If empty,
     /// 127.0.0.1 from `base_port`.
@@ -88,6 +88,7 @@ impl Default for InitOptions {
             lane_node_count: 9,
             replica_count: 6,
             full_replica_count: None,
+            tail_shard_count: None,
             aggregator_count: 0,
             gateway_count: 0,
             relay_count: 0,
@@ -170,17 +171,7 @@ fn build_config(
         lanes: Vec::new(),
         ..Default::default()
     };
-    let is_ledger = options.settings.state_machine == Settings::default().state_machine;
-    assign_replica_kinds(&mut config, options.full_replica_count, is_ledger);
-    if options.statements && is_ledger {
-        let count = if config.regions.len() == 1 { 2 } else { 1 };
-        for region in &config.regions {
-            (config.nodes.iter_mut())
-                .filter(|node| node.is_full_replica() && node.region == *region)
-                .take(count)
-                .for_each(|node| node.statements = true);
-        }
-    }
+    replica_kinds::assign_replica_kinds(&mut config, options)?;
     assign_http_addresses(&mut config, &options.http_addresses)?;
     assign_metrics_addresses(&mut config, &options.metrics_addresses)?;
     config.lanes = place_lanes(&config, options.lane_count, options.member_count)?;
@@ -197,21 +188,6 @@ fn build_config(
         )));
     }
     Ok(config)
-}
-
-/// See [`InitOptions::full_replica_count`]. Another state machine than the ledger may read all bytes.
-fn assign_replica_kinds(config: &mut ClusterConfig, full_count: Option<usize>, is_ledger: bool) {
-    let has_default = is_ledger && config.nodes.iter().all(|node| !node.apply_only);
-    for region in &config.regions {
-        let nodes = config.nodes.iter_mut().filter(|node| node.region == *region);
-        let replicas = Vec::from_iter(nodes.filter(|node| node.is_full_replica()));
-        let is_large = has_default && replicas.len() > SMALL_REGION_REPLICA_COUNT;
-        let full_count = full_count.or(is_large.then_some(FULL_REPLICA_COUNT));
-        let others = replicas.into_iter().skip(full_count.unwrap_or(usize::MAX));
-        others
-            .filter(|node| !node.roles.contains(&Role::Relay))
-            .for_each(|node| node.apply_only = true);
-    }
 }
 
 /// Gives the role `http` and one of `addresses` to each of the first replicas.

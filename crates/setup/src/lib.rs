@@ -14,7 +14,8 @@ mod signing_request;
 
 pub use authority::Authority;
 pub use editor::ClusterEditor;
-pub use init::{FULL_REPLICA_COUNT, InitOptions, initialize_cluster};
+pub use init::replica_kinds::count_default_full_replicas;
+pub use init::{InitOptions, initialize_cluster};
 pub use issuance::Holder;
 pub use redundancy::list_single_points_of_failure;
 pub use registry::Registry;

@@ -37,6 +37,8 @@ define_rare_states! {
     InheritedColumnBatch,
     /// A forwarder sent only the operations of a batch.
     ForwardedOperations,
+    /// A tail of a shard got a frame with some of the transactions of its range.
+    ShardFrame,
     /// A member replaced entries of its log.
     Truncation,
     /// A candidate wrote entries from the suffix of a vote.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lanecast_protocol::{
     CLUSTER_FORMAT_VERSION, ClusterConfig, ClusterId, NodeConfig, NodeId, RetentionConfig, Role,
-    Settings,
+    Settings, TailShard,
 };
 use lanecast_replica_core::SnapshotOptions;
 use lanecast_storage::{IdIndexOptions, WalOptions};
@@ -28,6 +28,9 @@ pub struct Topology {
     pub replica_count: usize,
     /// This many of the last replicas are apply-only.
     pub apply_only_replica_count: usize,
+    /// This many of the first apply-only replicas have one of `tail_shard_count` shards, in rotation per region.
+    pub shard_replica_count: usize,
+    pub tail_shard_count: u8,
     /// Whether some lane processes store rows, or the columns of a split that is not the ledger's.
     pub has_mixed_splits: bool,
     /// Dedicated processes; 0 puts the role in every lane node.
@@ -60,6 +63,8 @@ impl Default for Topology {
             lane_node_count: 3,
             replica_count: 3,
             apply_only_replica_count: 0,
+            shard_replica_count: 0,
+            tail_shard_count: 1,
             has_mixed_splits: true,
             gateway_count: 0,
             aggregator_count: 0,
@@ -107,14 +112,23 @@ impl Topology {
             }
             let region = regions[index % regions.len()].clone();
             let name = format!("{role}-{region}-{}", index / regions.len() + 1);
+            let apply_only_index = (index + self.apply_only_replica_count)
+                .checked_sub(self.replica_count)
+                .filter(|_| role == Role::Replica);
+            let shard_rank = apply_only_index.filter(|&index| index < self.shard_replica_count);
+            let count = self.tail_shard_count;
+            let tail_shard = shard_rank.map(|rank| TailShard {
+                index: (rank / regions.len() % usize::from(count)) as u8,
+                count,
+            });
             NodeConfig {
                 id: NodeId(id),
                 address: format!("{name}:1"),
                 name,
                 region,
                 roles,
-                apply_only: role == Role::Replica
-                    && index + self.apply_only_replica_count >= self.replica_count,
+                apply_only: apply_only_index.is_some(),
+                tail_shard,
                 ..Default::default()
             }
         });

@@ -24,6 +24,7 @@ fn sample_passes_and_reaches_common_states() {
         RareState::DateRequiredStatus,
         RareState::RestartFromSnapshot,
         RareState::ForwardedOperations,
+        RareState::ShardFrame,
     ] {
         assert!(coverage.get_count(state) > 0, "{SEED_COUNT} seeds never reach {state:?}");
     }

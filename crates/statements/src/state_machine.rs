@@ -136,6 +136,10 @@ impl HistoryIndex for StatementLedger {
         self.workers.get_mut().submit_task(Task::OpenIndex(position, config, self.is_open.clone()));
     }
 
+    fn needs_memos(&self) -> bool {
+        false
+    }
+
     fn index_batch(&mut self, first_position: Position, batch: &Batch, results: &[ResultCode]) {
         let (time, batch, results) = (self.time, batch.clone(), results.to_vec());
         let batch = HistoryBatch { first_position, time, batch, results };

@@ -66,7 +66,7 @@ fn receive_entry(frame: &Bytes) -> (Batch, Option<OperationColumn>) {
 fn receive_operations(partial: &Entry) -> OperationColumn {
     let selection = PAYLOAD_SPLIT.select_operations();
     assert!(partial.has_valid_columns(selection));
-    partial.batch.decode_operations(selection).expect("the split is the ledger's")
+    partial.batch.decode_columns(selection).expect("the split is the ledger's").1
 }
 
 /// Returns this thread's CPU time per transaction in `function`.
@@ -141,7 +141,7 @@ fn compare_replicas(workload: &Workload, batches: &[Batch], entries: &[Entry]) -
     let selection = PAYLOAD_SPLIT.select_operations();
     let partial_entries = Vec::from_iter(entries.iter().map(|entry| {
         let bytes = Bytes::copy_from_slice(entry.batch.select_columns(selection).as_bytes());
-        build_entry(StoredBatch::from_bytes(bytes, BatchFormat::Operations).expect("it is intact"))
+        build_entry(StoredBatch::from_bytes(bytes, BatchFormat::Partial).expect("it is intact"))
     }));
     let partial_digest =
         measure_apply("operations", workload, &partial_entries, |ledger, entry, results| {

@@ -4,7 +4,7 @@
 //! The lanes are divided into *stripes*, each of which has a tree over one group. The first of a tree,
 //! its *root*, reads from the lanes' members. Every replica reads each stripe from one forwarder.
 //!
-//! Apply-only replicas have trees of their own, without relays, so they wait for no node that must carry all bytes.
+//! Each [`TreeKind`] has trees of its own, so a replica waits for no node that must carry more bytes.
 //!
 //! Invariant: a lane flows either only to higher endpoints or only to lower ones, by its ID alone, so
 //! no mix of revisions of the cluster file can form a cycle.
@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use lanecast_protocol::{
     ClusterConfig, Endpoint, FEED_CONNECTION_COUNT_MAX, LaneConfig, LaneId, NodeConfig, NodeId,
-    Role,
+    Role, TailShard,
 };
 
 /// In a region without relays, up to this many replicas read from the members.
@@ -35,7 +35,40 @@ const FALLBACK_COUNT: usize = 2;
 /// For each lane, the sources of one consumer in order of preference: forwarders, members, former members.
 pub type FeedRoutes = Vec<Vec<Endpoint>>;
 
-/// The trees of one kind of replica in one region, which are a function of the cluster file alone.
+/// What a set of trees carries.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum TreeKind {
+    /// All bytes, for full replicas. Only these trees have relays.
+    Full,
+    /// The whole entries of one shard. Two replicas already form trees, so a member sends one copy.
+    Shard(TailShard),
+    /// What apply-only replicas need of the other lanes. Those with a shard only receive it.
+    Columns { has_ids: bool },
+}
+
+impl TreeKind {
+    /// Returns the kind from which `node` reads all lanes outside its shard.
+    fn of_node(node: &NodeConfig) -> TreeKind {
+        match node.apply_only {
+            true => TreeKind::Columns { has_ids: node.statements },
+            false => TreeKind::Full,
+        }
+    }
+
+    fn includes_node(self, node: &NodeConfig) -> bool {
+        self == TreeKind::of_node(node) || Some(self) == node.tail_shard.map(TreeKind::Shard)
+    }
+
+    fn includes_forwarder(self, node: &NodeConfig) -> bool {
+        self == node.tail_shard.map_or(TreeKind::of_node(node), TreeKind::Shard) && !node.draining
+    }
+
+    fn includes_lane(self, lane: LaneId) -> bool {
+        !matches!(self, TreeKind::Shard(shard) if !shard.contains_lane(lane))
+    }
+}
+
+/// The trees of one kind in one region, which are a function of the cluster file alone.
 pub struct FanOutPlan {
     /// The members of each lane: nearest first, but draining ones last.
     members: FeedRoutes,
@@ -46,6 +79,8 @@ pub struct FanOutPlan {
     /// The tree of each stripe. They are empty in a region without trees.
     trees: Vec<Tree>,
     replicas: Vec<Endpoint>,
+    /// In the plan of a node with a shard: the plan that replaces this one for those lanes.
+    shard_plan: Option<(TailShard, Box<FanOutPlan>)>,
 }
 
 struct Tree {
@@ -69,30 +104,34 @@ pub fn is_lane_descending(lane: LaneId) -> bool {
 impl FanOutPlan {
     /// Returns the plan of the full replicas and the relays of `region`.
     pub fn new(config: &ClusterConfig, region: &str) -> FanOutPlan {
-        FanOutPlan::for_kind(config, region, false)
+        FanOutPlan::for_kind(config, region, TreeKind::Full)
     }
 
     /// Returns the plan of the region and the kind of `node`.
     pub fn for_node(config: &ClusterConfig, node: &NodeConfig) -> FanOutPlan {
-        FanOutPlan::for_kind(config, &node.region, node.apply_only)
+        let build_plan = |kind| FanOutPlan::for_kind(config, &node.region, kind);
+        let shard_plan =
+            node.tail_shard.map(|shard| (shard, Box::new(build_plan(TreeKind::Shard(shard)))));
+        FanOutPlan { shard_plan, ..build_plan(TreeKind::of_node(node)) }
     }
 
-    fn for_kind(config: &ClusterConfig, region: &str, apply_only: bool) -> FanOutPlan {
-        let list_endpoints = |role, includes_draining: bool| {
+    fn for_kind(config: &ClusterConfig, region: &str, kind: TreeKind) -> FanOutPlan {
+        let list_endpoints = |role, is_included: fn(TreeKind, &NodeConfig) -> bool| {
             let nodes = config.nodes.iter().filter(|node| {
-                node.region == region
-                    && node.apply_only == apply_only
-                    && node.roles.contains(&role)
-                    && (includes_draining || !node.draining)
+                node.region == region && node.roles.contains(&role) && is_included(kind, node)
             });
             let mut endpoints = Vec::from_iter(nodes.map(|node| Endpoint { node: node.id, role }));
             endpoints.sort_unstable();
             endpoints
         };
-        let replicas = list_endpoints(Role::Replica, true);
-        let mut forwarders = list_endpoints(Role::Relay, false);
-        if forwarders.is_empty() && replicas.len() > DIRECT_REPLICA_COUNT_MAX {
-            forwarders = list_endpoints(Role::Replica, false);
+        let replicas = list_endpoints(Role::Replica, TreeKind::includes_node);
+        let mut forwarders = list_endpoints(Role::Relay, TreeKind::includes_forwarder);
+        let direct_count_max = match kind {
+            TreeKind::Shard(_) => 1,
+            TreeKind::Full | TreeKind::Columns { .. } => DIRECT_REPLICA_COUNT_MAX,
+        };
+        if forwarders.is_empty() && replicas.len() > direct_count_max {
+            forwarders = list_endpoints(Role::Replica, TreeKind::includes_forwarder);
         }
         let group_count = compute_group_count(forwarders.len()).min(config.lanes.len());
         let mut groups = vec![Vec::new(); group_count];
@@ -135,12 +174,13 @@ impl FanOutPlan {
         }
         let former_members =
             config.lanes.iter().map(|lane| list_former_members(config, lane)).collect();
-        FanOutPlan { members, former_members, stripes, trees, replicas }
+        FanOutPlan { members, former_members, stripes, trees, replicas, shard_plan: None }
     }
 
     /// Returns the number of connections over which a forwarder sends to each consumer.
     pub fn count_feed_connections(&self) -> usize {
-        CONNECTION_COUNT_MIN.div_ceil(self.trees.len()).min(FEED_CONNECTION_COUNT_MAX)
+        let plan = self.shard_plan.as_ref().map_or(self, |(_, plan)| plan);
+        CONNECTION_COUNT_MIN.div_ceil(plan.trees.len()).min(FEED_CONNECTION_COUNT_MAX)
     }
 
     /// Returns routes that have only the present members.
@@ -150,13 +190,13 @@ impl FanOutPlan {
 
     /// Returns the routes of a reader of history, which no forwarder caches.
     pub fn build_history_routes(&self) -> FeedRoutes {
-        self.build_routes(|_| Vec::new())
+        self.build_routes(&|_, _| Vec::new())
     }
 
     /// Returns the routes of `forwarder`. They cover all lanes, since a consumer with another
     /// revision of the cluster file may ask for any.
     pub fn build_forwarder_routes(&self, forwarder: Endpoint) -> FeedRoutes {
-        self.build_routes(|Tree { forwarders: group, is_descending, is_pair, .. }| {
+        self.build_routes(&|plan, Tree { forwarders: group, is_descending, is_pair, .. }| {
             if *is_pair && forwarder.role == Role::Relay {
                 // It is asked only once the root has failed a consumer.
                 return Vec::new();
@@ -166,7 +206,7 @@ impl FanOutPlan {
                 false => other < forwarder,
             });
             let Some(parent) =
-                rank.checked_sub(1).map(|previous_rank| previous_rank / self.compute_arity(group))
+                rank.checked_sub(1).map(|previous_rank| previous_rank / plan.compute_arity(group))
             else {
                 return Vec::new();
             };
@@ -180,8 +220,8 @@ impl FanOutPlan {
     /// Returns the routes of the stream that the replica `node` of this region applies.
     pub fn build_replica_routes(&self, node: NodeId) -> FeedRoutes {
         let replica = Endpoint { node, role: Role::Replica };
-        self.build_routes(|tree @ Tree { forwarders: group, .. }| {
-            let Some((parent, sibling_index)) = self.find_parent(tree, replica) else {
+        self.build_routes(&|plan, tree @ Tree { forwarders: group, .. }| {
+            let Some((parent, sibling_index)) = plan.find_parent(tree, replica) else {
                 return Vec::new();
             };
             // The children of a failed parent move to different forwarders.
@@ -192,12 +232,24 @@ impl FanOutPlan {
         })
     }
 
-    fn build_routes(&self, list_parents: impl Fn(&Tree) -> Vec<Endpoint>) -> FeedRoutes {
-        let parents: Vec<_> = self.trees.iter().map(list_parents).collect();
+    fn build_routes(
+        &self,
+        list_parents: &dyn Fn(&FanOutPlan, &Tree) -> Vec<Endpoint>,
+    ) -> FeedRoutes {
+        let parents = Vec::from_iter(self.trees.iter().map(|tree| list_parents(self, tree)));
         let lanes = self.stripes.iter().zip(&self.members).zip(&self.former_members);
-        lanes
-            .map(|((&stripe, members), former)| [&parents[stripe][..], members, former].concat())
-            .collect()
+        let mut routes =
+            Vec::from_iter(lanes.map(|((&stripe, members), former)| {
+                [&parents[stripe][..], members, former].concat()
+            }));
+        if let Some((shard, plan)) = &self.shard_plan {
+            for (lane, route) in (0..).map(LaneId).zip(plan.build_routes(list_parents)) {
+                if shard.contains_lane(lane) {
+                    routes[lane.to_index()] = route;
+                }
+            }
+        }
+        routes
     }
 
     /// Returns the replicas that read the stripe of `group` from another node or role.
@@ -251,10 +303,15 @@ fn list_former_members(config: &ClusterConfig, lane: &LaneConfig) -> Vec<Endpoin
 /// for no handshake: a member's direct consumers in all regions, or such a consumer's members.
 pub fn list_standby_peers(config: &ClusterConfig, endpoint: Endpoint) -> BTreeSet<Endpoint> {
     let mut peers = BTreeSet::new();
-    let build_plans =
-        |region: &String| [false, true].map(|kind| FanOutPlan::for_kind(config, region, kind));
-    for plan in config.regions.iter().flat_map(build_plans) {
-        for (&stripe, members) in plan.stripes.iter().zip(&plan.members) {
+    let kinds = config.nodes.iter().flat_map(|node| {
+        let kinds =
+            [TreeKind::of_node(node)].into_iter().chain(node.tail_shard.map(TreeKind::Shard));
+        kinds.map(|kind| (&node.region, kind))
+    });
+    for (region, kind) in BTreeSet::from_iter(kinds) {
+        let plan = FanOutPlan::for_kind(config, region, kind);
+        let lanes = (0..).map(LaneId).zip(plan.stripes.iter().zip(&plan.members));
+        for (_, (&stripe, members)) in lanes.filter(|&(lane, _)| kind.includes_lane(lane)) {
             let consumers = plan.trees[stripe].forwarders.get(..1).unwrap_or(&plan.replicas);
             if members.contains(&endpoint) {
                 peers.extend(consumers);

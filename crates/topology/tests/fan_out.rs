@@ -160,3 +160,34 @@ fn apply_only_replicas_and_the_other_nodes_never_read_from_each_other() {
         }
     }
 }
+
+#[test]
+fn a_member_sends_one_copy_to_the_replicas_of_a_shard_and_no_other_replica_reads_from_them() {
+    let mut config = create_config(40, 0);
+    let shards = TailShard::iter_all(4).map(Some).cycle().take(8).chain(std::iter::repeat(None));
+    for (node, shard) in config.nodes[5..].iter_mut().zip(shards) {
+        (node.apply_only, node.tail_shard) = (true, shard);
+    }
+    config.nodes[20].statements = true;
+    let mut whole_copy_counts = [0; LANE_COUNT];
+    for node in &config.nodes[5..] {
+        let plan = FanOutPlan::for_node(&config, node);
+        let forwarder = Endpoint { node: node.id, role: Role::Replica };
+        let routes = plan.build_replica_routes(node.id);
+        for (lane, forwarded) in (0..).map(LaneId).zip(plan.build_forwarder_routes(forwarder)) {
+            let shard = node.tail_shard.filter(|shard| shard.contains_lane(lane));
+            let route = &routes[lane.to_index()];
+            assert_eq!(route[0].role == Role::Lane, node.statements, "node={}", node.id);
+            for source in route.iter().chain(&forwarded).filter(|source| source.role != Role::Lane)
+            {
+                let source = config.find_node(source.node).unwrap();
+                assert!(source.apply_only && !source.statements && source.tail_shard == shard);
+            }
+            if shard.is_some() {
+                assert_eq!(route[0], forwarder);
+                whole_copy_counts[lane.to_index()] += usize::from(forwarded[0].role == Role::Lane);
+            }
+        }
+    }
+    assert_eq!(whole_copy_counts, [1; LANE_COUNT]);
+}

@@ -159,8 +159,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     end.map(|RangeEnd { position, epoch }| {
         let epoch_flag =
             if epoch == Epoch(0) { String::new() } else { format!(" --epoch {epoch}") };
-        let message =
-            format!("exported from position {from}; continue with --from {position}{epoch_flag}");
+        let shard = arguments.start.shard;
+        let shard_flag = shard.map(|shard| format!(" --shard {shard}")).unwrap_or_default();
+        let message = format!(
+            "exported from position {from}; continue with --from {position}{epoch_flag}{shard_flag}"
+        );
         write_stderr_line(&message);
         ExitCode::SUCCESS
     })

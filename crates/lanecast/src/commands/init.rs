@@ -40,10 +40,14 @@ pub struct Arguments {
     /// The number of nodes that apply the order to the ledger.
     #[arg(long, default_value_t = InitOptions::default().replica_count)]
     replica_count: usize,
-    /// The replicas per region that receive all bytes, and serve tails, statements and the archive. The
-    /// others are apply-only [default: 2 in a region with more than 8 replicas, otherwise all].
+    /// The replicas per region that receive all bytes, and serve tails and the archive. The others are
+    /// apply-only [default: all of up to 8 replicas; otherwise 2, or 1 with tail shards and three regions].
     #[arg(long)]
     full_replica_count: Option<usize>,
+    /// Divide the lanes into this many shards, whose tails two apply-only replicas per region serve
+    /// [default: 4 in a region with at least 20 replicas, otherwise 0].
+    #[arg(long)]
+    tail_shard_count: Option<u8>,
     /// The number of nodes that are only aggregators. With 0 or 1, two lane nodes per region are too.
     #[arg(long, default_value_t = InitOptions::default().aggregator_count)]
     aggregator_count: usize,
@@ -145,6 +149,8 @@ struct FleetNode {
     metrics_address: Option<String>,
     #[serde(default)]
     apply_only: bool,
+    #[serde(default, with = "lanecast_protocol::tail_shard_text")]
+    tail_shard: Option<lanecast_protocol::TailShard>,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -196,6 +202,7 @@ fn build_options(arguments: Arguments) -> anyhow::Result<InitOptions> {
         lane_node_count: arguments.lane_node_count,
         replica_count: arguments.replica_count,
         full_replica_count: arguments.full_replica_count,
+        tail_shard_count: arguments.tail_shard_count,
         aggregator_count: arguments.aggregator_count,
         member_count: arguments.member_count,
         spread_followers: arguments.spread_followers,
@@ -230,9 +237,17 @@ fn load_fleet(path: &Path) -> anyhow::Result<Vec<NodeConfig>> {
     let file: FleetFile = toml::from_str(&text).with_context(|| format!("invalid fleet {name}"))?;
     ensure!(!file.nodes.is_empty(), "fleet {name} has no nodes");
     let build_node = |node| {
-        let FleetNode { address, region, roles, name, http_address, metrics_address, apply_only } =
-            node;
-        let defaults = NodeConfig { apply_only, ..NodeConfig::default() };
+        let FleetNode {
+            address,
+            region,
+            roles,
+            name,
+            http_address,
+            metrics_address,
+            apply_only,
+            tail_shard,
+        } = node;
+        let defaults = NodeConfig { apply_only, tail_shard, ..NodeConfig::default() };
         NodeConfig { address, region, roles, name, http_address, metrics_address, ..defaults }
     };
     Ok(file.nodes.into_iter().map(build_node).collect())

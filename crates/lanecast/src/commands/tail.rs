@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use indicatif::ProgressBar;
 use lanecast_client::{Reader, Tail};
 use lanecast_postings::{QuotedBytes, Record, TRANSACTION_COLUMNS, Value};
-use lanecast_protocol::{Epoch, Position};
+use lanecast_protocol::{Epoch, Position, TailShard};
 
 use super::client_flags::{ClientFlags, build_runtime};
 use super::output::ignore_closed_pipe;
@@ -22,11 +22,18 @@ pub struct StartFlags {
     /// has changed the order below that position.
     #[arg(long, default_value_t = 0)]
     epoch: u64,
+    /// Read only this part of the lanes, such as 1/4, so that several processes can divide the order.
+    #[arg(long, value_name = "NUMBER/COUNT")]
+    pub shard: Option<TailShard>,
 }
 
 impl StartFlags {
     pub fn open_tail(&self, reader: &Reader) -> Tail {
-        reader.tail_in_epoch(Position(self.from), Epoch(self.epoch))
+        let (from, epoch) = (Position(self.from), Epoch(self.epoch));
+        match self.shard {
+            Some(shard) => reader.tail_shard(shard, from, epoch),
+            None => reader.tail_in_epoch(from, epoch),
+        }
     }
 }
 

@@ -113,10 +113,12 @@ async fn operator_adds_replicas_and_changes_their_kind() {
     };
     for (index, flags) in ["", " --statements", " --apply-only false"].into_iter().enumerate() {
         cluster.run_operation(&build_arguments(index, flags)).await;
-        assert_eq!(load_config().nodes.last().unwrap().apply_only, index == 0, "flags={flags:?}");
+        assert_eq!(load_config().nodes.last().unwrap().apply_only, index < 2, "flags={flags:?}");
     }
-    let arguments = build_arguments(3, " --statements --apply-only true");
-    cluster.assert_refused_operation(&arguments, "statements need a full replica").await;
+    let arguments = build_arguments(3, " --tail-shard 1/2 --apply-only false");
+    cluster.assert_refused_operation(&arguments, "requires apply_only = true").await;
+    cluster.run_operation(&build_arguments(3, " --tail-shard 1/2")).await;
+    assert_eq!(load_config().nodes.last().unwrap().tail_shard, "1/2".parse().ok());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -105,6 +105,43 @@ async fn check_commands(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn merged_tail_yields_no_row_of_a_lost_epoch_after_one_of_the_next() {
+    let mut cluster = TestCluster::start_with_topology(Topology {
+        regions: vec!["east".to_owned()],
+        full_replica_count: Some(1),
+        tail_shard_count: Some(2),
+        ..Topology::build_small()
+    })
+    .await;
+    let resume_position = submit_transfers(&cluster, "kept").await;
+    back_up_cluster(&mut cluster).await;
+    let reader = cluster.open_reader(1);
+    let mut blocked_tail = reader.tail(resume_position);
+    // One shard gets the rows that will be lost, and the other has no replica.
+    cluster.kill_nodes(&["replica-east-1"]).unwrap();
+    let lost_transfers = build_transfers(1, "lost", 50);
+    assert_all_acknowledged(&cluster.submit_postings(lost_transfers).await);
+    let stale_position = reader.fetch_head_position().await.unwrap();
+    let mut live_tail = reader.tail(resume_position);
+    assert_eq!(read_ids(&mut live_tail, stale_position).await.unwrap().len(), 50);
+    cluster.kill_node("replica-east-3").unwrap();
+    let wait = tokio::time::timeout(Duration::from_millis(500), blocked_tail.receive());
+    assert!(wait.await.is_err(), "a tail advanced without one of its shards");
+    restore_cluster(&mut cluster, resume_position).await;
+
+    assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "new", 60)).await);
+    let (end, resume_epoch) = (reader.fetch_head_position().await.unwrap(), load_epoch(&cluster));
+    let expected = Err(ClientError::Restored { resume_position, resume_epoch });
+    assert_eq!(read_ids(&mut live_tail, end).await, expected);
+    let ids = read_ids(&mut blocked_tail, end).await.unwrap();
+    assert!(ids.len() == 60 && ids.iter().all(|id| id.starts_with("new-")), "{ids:?}");
+    assert_eq!(
+        (blocked_tail.get_epoch(), reader.fetch_epoch().await),
+        (resume_epoch, Ok(resume_epoch))
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn subscriber_learns_of_a_restore_on_every_interface_and_resumes() {
     let mut cluster = TestCluster::start_with_options(|options| options.http_node_count = 1).await;
     let resume_position = submit_transfers(&cluster, "kept").await;

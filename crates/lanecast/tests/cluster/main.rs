@@ -52,5 +52,6 @@ mod snapshots;
 mod state_machine;
 mod statements;
 mod support;
+mod tail_shards;
 mod uneven_backups;
 mod upgrades;

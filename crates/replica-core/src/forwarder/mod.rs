@@ -14,13 +14,13 @@ use std::time::Duration;
 
 use lanecast_merge::{FeedLog, FeedServer, StreamKey, answer_probes};
 use lanecast_protocol::{
-    ClusterConfig, ColumnSelection, Endpoint, EntryId, FeedCounters, FeedCursor, ForwarderStatus,
-    Input, LaneId, LogIndex, NodeConfig, NodeId, Outbox, RelayMessage, Role, RoleStatus, Round,
-    Summary, Timestamp,
+    ClusterConfig, Endpoint, EntryId, FeedCounters, FeedCursor, ForwarderStatus, Input, LaneId,
+    LogIndex, NodeConfig, NodeId, Outbox, RelayMessage, Role, RoleStatus, Round, Summary,
+    Timestamp,
 };
 use lanecast_topology::FanOutPlan;
 
-use crate::stream::{FAR_ENTRY_COUNT, FeedSet, StreamKind, StreamOptions};
+use crate::stream::{FAR_ENTRY_COUNT, FeedSet, LaneColumns, StreamKind, StreamOptions};
 use entry_cache::{CacheLimits, EntryCache};
 
 /// A lane stays open for this long after its last request.
@@ -83,7 +83,7 @@ pub struct Forwarder {
     node: NodeId,
     cluster_lane_count: usize,
     /// What it receives and caches.
-    columns: ColumnSelection,
+    columns: LaneColumns,
     feeds: FeedSet,
     /// The lanes that are open in `feeds`.
     lanes: BTreeMap<LaneId, ForwardedLane>,
@@ -101,7 +101,7 @@ impl Forwarder {
         role: Role,
         stream_id: u64,
     ) -> Forwarder {
-        Forwarder::with_columns(now, config, node, role, stream_id, ColumnSelection::All)
+        Forwarder::with_columns(now, config, node, role, stream_id, LaneColumns::ALL)
     }
 
     /// Like `new`, but the forwarder serves only consumers that need no more than `columns`.
@@ -111,7 +111,7 @@ impl Forwarder {
         node: &NodeConfig,
         role: Role,
         stream_id: u64,
-        columns: ColumnSelection,
+        columns: LaneColumns,
     ) -> Forwarder {
         let options = StreamOptions::new_live(config, stream_id, StreamKind::Forwarded(role));
         let mut forwarder = Forwarder {
@@ -265,9 +265,10 @@ impl Forwarder {
         outbox: &mut Outbox,
     ) {
         cursors.retain(|cursor| cursor.lane.to_index() < self.cluster_lane_count);
-        for FeedCursor { lane, .. } in
-            cursors.extract_if(.., |cursor| !self.columns.includes_selection(cursor.columns))
-        {
+        let lacks_columns = |cursor: &mut FeedCursor| {
+            !self.columns.get_selection(cursor.lane).includes_selection(cursor.columns)
+        };
+        for FeedCursor { lane, .. } in cursors.extract_if(.., lacks_columns) {
             let (stream_id, first_index) = (stream.1, LogIndex(u64::MAX));
             let refusal = RelayMessage::FeedTrimmed { stream_id, lane, first_index };
             outbox.send_relay_message(stream.0, refusal);

@@ -4,15 +4,15 @@
 use std::io;
 
 use lanecast_protocol::{
-    ColumnSelection, OrderPoint, Outbox, OutdatedBinary, ResultChecksum, Round, StateMachine,
-    Timestamp, find_activation,
+    OrderPoint, Outbox, OutdatedBinary, ResultChecksum, Round, StateMachine, Timestamp,
+    find_activation,
 };
 
 use super::confirmation::HeldResults;
 use super::{Replica, ReplicaHost, select_applied_columns};
 use crate::snapshot::DiskTask;
 use crate::standing::Standing;
-use crate::stream::OrderedBatch;
+use crate::stream::{LaneColumns, OrderedBatch};
 
 /// A pass applies whole rounds until their batches reach this size.
 pub(super) const APPLY_BYTES_MAX: usize = 1 << 20;
@@ -89,13 +89,13 @@ impl<S: StateMachine> Replica<S> {
 
     /// Batches are joined before apply, on helper threads, only while something reads each one whole. A later
     /// reader joins what it takes from the recent batches.
-    fn select_decoded_columns(&mut self, host: &impl ReplicaHost) -> ColumnSelection {
+    fn select_decoded_columns(&mut self, host: &impl ReplicaHost) -> LaneColumns {
         let has_readers = host.needs_whole_transactions()
             || !self.tails.is_empty()
             || self.archiver.as_ref().is_some_and(|archiver| archiver.is_writing());
         match has_readers {
             true => self.state.columns,
-            false => select_applied_columns(&mut self.state.state_machine),
+            false => select_applied_columns(&mut self.state.state_machine).into(),
         }
     }
 

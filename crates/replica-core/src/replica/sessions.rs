@@ -4,8 +4,8 @@ use std::ops::RangeBounds;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClientId, Epoch, ErrorKind, Outbox, Position, Request, Response, RoleStatus, RuleStatus,
-    SessionId, StateMachine, Timestamp,
+    ClientId, Epoch, ErrorKind, NodeConfig, Outbox, Position, Request, Response, RoleStatus,
+    RuleStatus, SessionId, StateMachine, TailShard, Timestamp,
 };
 
 use super::{Replica, ReplicaHost};
@@ -61,11 +61,21 @@ impl Session {
     }
 }
 
-/// An apply-only replica has no position's history. A client that does not know the replicas' kinds then asks
+/// An apply-only replica has no history outside its shard. A client that does not know the replicas' kinds then asks
 /// the others without a delay, and reports the earliest position that any of them has.
-fn build_apply_only_refusal() -> (ErrorKind, String) {
+fn check_tail_shard(
+    node: &NodeConfig,
+    shard: Option<TailShard>,
+) -> Result<(), (ErrorKind, String)> {
+    if let Some(Err(error)) = shard.map(TailShard::validate) {
+        return Err((ErrorKind::Invalid, error.to_string()));
+    }
+    if node.serves_tail(shard) {
+        return Ok(());
+    }
+    let served = node.tail_shard.map_or("no tails".to_owned(), |own| format!("only shard={own}"));
     let kind = ErrorKind::HistoryUnavailable { earliest_position: Position(u64::MAX) };
-    (kind, "the replica has apply_only = true, and serves no tails".to_owned())
+    Err((kind, format!("the replica has apply_only = true, and serves {served}")))
 }
 
 impl<S: StateMachine> Replica<S> {
@@ -101,7 +111,7 @@ impl<S: StateMachine> Replica<S> {
             }
             Request::ReplicaList => {
                 let replicas = self.config.nodes.iter().filter(|node| node.is_full_replica());
-                let statement_replicas = replicas.clone().filter(|node| node.statements);
+                let statement_replicas = self.config.nodes.iter().filter(|node| node.statements);
                 let response = Response::ReplicaList {
                     revision: self.config.revision,
                     nodes: replicas.map(|node| node.id).collect(),
@@ -163,17 +173,30 @@ impl<S: StateMachine> Replica<S> {
                 self.answer_queries(now, session..=session, outbox);
             }
             Request::Tail { from, epoch } => {
-                let refusal = (self.check_tail_epoch(epoch).err())
-                    .or_else(|| self.node.apply_only.then(build_apply_only_refusal))
-                    .or_else(|| {
-                        Some((ErrorKind::Unavailable, self.describe_tail_refusal(session, from)?))
-                    });
-                match refusal {
-                    None => self.tails.open_tail(now, session, client_id, from, outbox),
-                    Some((kind, message)) => {
-                        outbox.send_response(session, Response::Error { kind, message });
-                    }
-                }
+                self.open_tail(now, session, (from, epoch), None, outbox)
+            }
+            Request::ShardTail { from, epoch, shard } => {
+                self.open_tail(now, session, (from, epoch), Some(shard), outbox)
+            }
+        }
+    }
+
+    fn open_tail(
+        &mut self,
+        now: Timestamp,
+        session: SessionId,
+        (from, epoch): (Position, Epoch),
+        shard: Option<TailShard>,
+        outbox: &mut Outbox,
+    ) {
+        let client_id = self.sessions[&session].client_id;
+        let refusal = (self.check_tail_epoch(epoch).err())
+            .or_else(|| check_tail_shard(&self.node, shard).err())
+            .or_else(|| Some((ErrorKind::Unavailable, self.describe_tail_refusal(session, from)?)));
+        match refusal {
+            None => self.tails.open_tail(now, session, (client_id, shard), from, outbox),
+            Some((kind, message)) => {
+                outbox.send_response(session, Response::Error { kind, message })
             }
         }
     }

@@ -40,7 +40,7 @@ pub(super) struct LazyBatch {
 #[derive(Clone)]
 enum DecodedBatch {
     Whole(Batch, Option<OperationColumn>),
-    Operations(OperationColumn),
+    Partial(Batch, OperationColumn),
 }
 
 pub(super) type ReadyBatch = OrderedBatch<Arc<LazyBatch>>;
@@ -59,8 +59,8 @@ impl LazyBatch {
 
     /// Waits if another thread is decompressing this batch.
     fn get_plain(&self) -> &DecodedBatch {
-        self.plain.get_or_init(|| match self.stored.decode_operations(self.columns) {
-            Some(operations) => DecodedBatch::Operations(operations),
+        self.plain.get_or_init(|| match self.stored.decode_columns(self.columns) {
+            Some((batch, operations)) => DecodedBatch::Partial(batch, operations),
             None => {
                 let (batch, operations) = self.stored.to_checksummed_batch();
                 DecodedBatch::Whole(batch, operations)
@@ -101,8 +101,8 @@ pub(super) fn decompress_batches(batches: Vec<ReadyBatch>) -> impl Iterator<Item
         DecodedBatch::Whole(batch, operations) => {
             OrderedBatch { operations, ..ordered.with_batch(batch) }
         }
-        DecodedBatch::Operations(operations) => {
-            let output = ordered.with_batch(operations.as_records().clone());
+        DecodedBatch::Partial(batch, operations) => {
+            let output = ordered.with_batch(batch);
             let unjoined = Some(ordered.batch.stored.clone());
             OrderedBatch { operations: Some(operations), unjoined, ..output }
         }

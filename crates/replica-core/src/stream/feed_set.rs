@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, ColumnSelection, Endpoint, EntryId, FeedCounters, FeedEntries, FeedHolding,
-    LaneId, LogIndex, NodeConfig, NodeId, Outbox, Role, Round, Timestamp,
+    ClusterConfig, Endpoint, EntryId, FeedCounters, FeedEntries, FeedHolding, LaneId, LogIndex,
+    NodeConfig, NodeId, Outbox, Role, Round, Timestamp,
 };
 use lanecast_timing::DetectorClock;
 use lanecast_topology::{FanOutPlan, FeedRoutes};
 
 use super::credit::Credit;
 use super::lane_buffer::{EntrySink, LaneBuffer};
+use super::lane_columns::LaneColumns;
 use super::lane_feed::LaneFeed;
 use super::route::Route;
 use super::source::{DetectorTime, Source, Sources};
@@ -38,7 +39,7 @@ pub(crate) struct StreamOptions {
     /// Distinguishes the stream from all others of this node, including those before a restart.
     pub stream_id: u64,
     pub kind: StreamKind,
-    pub columns: ColumnSelection,
+    pub columns: LaneColumns,
     pub lane_credit_bytes: usize,
     /// The shortest silence or lag after which a lane asks another source.
     pub failure_timeout: Duration,
@@ -50,7 +51,7 @@ impl StreamOptions {
         let lane_credit_bytes = (LIVE_CREDIT_BYTES / config.lanes.len())
             .clamp(LANE_CREDIT_BYTES_MIN, LANE_CREDIT_BYTES_MAX);
         let failure_timeout = config.get_failure_timeout();
-        let columns = ColumnSelection::All;
+        let columns = LaneColumns::ALL;
         StreamOptions { stream_id, kind, columns, lane_credit_bytes, failure_timeout }
     }
 }
@@ -59,7 +60,7 @@ pub(crate) struct FeedSet {
     stream_id: u64,
     node: NodeId,
     kind: StreamKind,
-    columns: ColumnSelection,
+    columns: LaneColumns,
     /// The open lanes.
     lanes: BTreeMap<LaneId, LaneFeed>,
     routes: FeedRoutes,
@@ -165,7 +166,7 @@ impl FeedSet {
     /// This replaces any earlier subscription to `lane`.
     pub fn open_lane(&mut self, lane: LaneId, start: EntryId, round: Round) {
         self.close_lane(lane);
-        let buffer = LaneBuffer::new(lane, start, round, self.columns);
+        let buffer = LaneBuffer::new(lane, start, round, self.columns.get_selection(lane));
         let route = Route::new(&self.routes[lane.to_index()], self.node);
         let time = self.detector_clock.get_time();
         self.lanes

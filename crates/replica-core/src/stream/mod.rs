@@ -11,6 +11,7 @@ mod credit;
 mod decompression;
 mod feed_set;
 mod lane_buffer;
+mod lane_columns;
 mod lane_feed;
 mod range;
 mod route;
@@ -21,15 +22,16 @@ use std::collections::{BTreeMap, VecDeque};
 
 use lanecast_merge::{MergedBatch, Merger};
 use lanecast_protocol::{
-    Batch, ChainHash, ClusterConfig, ColumnSelection, CommitTime, Endpoint, Entry, EntryId,
-    FeedEntries, LaneId, LogEnd, NodeConfig, OperationColumn, OrderPoint, Outbox, Position, Round,
-    SnapshotManifest, StoredBatch, Summary, Timestamp,
+    Batch, ChainHash, ClusterConfig, CommitTime, Endpoint, Entry, EntryId, FeedEntries, LaneId,
+    LogEnd, NodeConfig, OperationColumn, OrderPoint, Outbox, Position, Round, SnapshotManifest,
+    StoredBatch, Summary, Timestamp,
 };
 
 use decompression::{LazyBatch, ReadyBatch, decompress_batches, prefetch_batches};
 pub(crate) use feed_set::{FeedSet, StreamKind, StreamOptions};
 pub(crate) use lane_buffer::EntrySink;
 use lane_buffer::LaneBuffer;
+pub(crate) use lane_columns::LaneColumns;
 pub(crate) use range::{FAR_ENTRY_COUNT, LIVE_ENTRY_COUNT};
 use trim_reports::TrimReports;
 
@@ -61,7 +63,7 @@ pub(crate) struct OrderedBatch<B = Batch> {
     pub batch: B,
     /// The operation column of `batch`, if its entry has one.
     pub operations: Option<OperationColumn>,
-    /// The stored columns, if they were not joined. `batch` then has only the records of `operations`.
+    /// The stored columns, if they were not joined. `batch` then lacks the memos, and perhaps the IDs.
     pub unjoined: Option<StoredBatch>,
 }
 
@@ -106,8 +108,8 @@ impl From<&SnapshotManifest> for StreamCursor {
 pub(crate) struct OrderedStream {
     pub feeds: FeedSet,
     /// What the consumer reads of the batches that are merged next. It starts as the feeds' selection, which must
-    /// include it. A batch that has these operations is not joined.
-    pub decoded_columns: ColumnSelection,
+    /// include it. Other columns are not joined.
+    pub decoded_columns: LaneColumns,
     trims: BTreeMap<LaneId, TrimReports>,
     merger: BatchMerger,
     /// The batches after `consumed` and through the merger's order point.
@@ -195,7 +197,7 @@ impl OrderedStream {
                 entry_hash,
                 time,
                 lane: Some(lane),
-                batch: LazyBatch::new(batch, self.decoded_columns),
+                batch: LazyBatch::new(batch, self.decoded_columns.get_selection(lane)),
                 operations: None,
                 unjoined: None,
             });

@@ -50,8 +50,11 @@ impl FramePacer {
         if frame_bytes >= LARGE_FRAME_BYTES || frame_age >= HEARTBEAT_INTERVAL {
             return FrameDecision::Send;
         }
-        let progress_interval =
-            PROGRESS_INTERVAL_MIN.max(PROGRESS_INTERVAL_PER_TAIL * tail_count as u32);
+        let progress_interval = match tail.shard {
+            // The client holds the rows of the other shards until this one has passed them.
+            Some(_) => Duration::ZERO,
+            None => PROGRESS_INTERVAL_MIN.max(PROGRESS_INTERVAL_PER_TAIL * tail_count as u32),
+        };
         let is_ready =
             frame_bytes > 0 || (tail.has_unsent_positions() && frame_age >= progress_interval);
         if !is_ready || self.spent_until > now {

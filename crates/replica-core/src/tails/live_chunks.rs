@@ -33,6 +33,11 @@ impl LiveChunks {
         Range { start: position, end }: Range<Position>,
         state: &mut AppliedState<impl StateMachine>,
     ) -> io::Result<Option<&mut Chunk>> {
+        let recent = state.get_recent_start()..=state.get_position();
+        assert!(
+            recent.contains(&position) && recent.contains(&end),
+            "positions {position}..{end} are outside the recent batches {recent:?}"
+        );
         let is_in_last =
             self.chunks.back().is_some_and(|last| last.get_positions().contains(&position));
         let index = match is_in_last {
@@ -42,10 +47,16 @@ impl LiveChunks {
         let gap_end =
             self.chunks.get(index).map_or(end, |next| next.get_positions().start.min(end));
         if position < gap_end {
-            let (mut chunk, mut next_position) = (Chunk::default(), position);
-            while next_position < gap_end && chunk.get_byte_count() < CHUNK_BYTES {
-                let ordered = state.recent.read_batch(next_position).expect("it is recent");
+            let mut chunk = Chunk::new(position, None);
+            while chunk.get_positions().end < gap_end && chunk.get_byte_count() < CHUNK_BYTES {
+                let Some(ordered) =
+                    state.recent.read_first_batch(chunk.get_positions().end..gap_end)
+                else {
+                    chunk.skip_positions(gap_end);
+                    break;
+                };
                 let (first_position, count) = (ordered.first_position, ordered.batch.get_count());
+                chunk.skip_positions(first_position);
                 if !state.result_log.read_results(
                     first_position,
                     count as usize,
@@ -53,8 +64,7 @@ impl LiveChunks {
                 )? {
                     break;
                 }
-                next_position = ordered.get_end_position();
-                chunk.push_batch(first_position, ordered.batch, &self.results);
+                chunk.push_batch((first_position, ordered.lane), ordered.batch, &self.results);
             }
             if chunk.is_empty() {
                 return Ok(None);

@@ -23,14 +23,14 @@ use std::time::Duration;
 use lanecast_archive::{ArchiveError, BlockContents};
 use lanecast_protocol::{
     ClientId, ClusterConfig, ErrorKind, NodeConfig, Outbox, Position, Response, Round, SessionId,
-    StateMachine, TailStatus, Timestamp,
+    StateMachine, TailShard, TailStatus, Timestamp,
 };
 
 use crate::applied_state::AppliedState;
 use crate::archiver::ArchiveLink;
 use crate::cursor_table::CursorTable;
 use crate::history::{HistoryReader, HistorySource};
-use crate::stream::StreamCursor;
+use crate::stream::{LaneColumns, StreamCursor};
 use flow_control::LIVE_PING_INTERVAL;
 use frame_pacer::{FrameDecision, FramePacer, LARGE_FRAME_BYTES};
 use live_chunks::LiveChunks;
@@ -117,7 +117,7 @@ impl TailSet {
         &mut self,
         now: Timestamp,
         session: SessionId,
-        client_id: ClientId,
+        (client_id, shard): (ClientId, Option<TailShard>),
         from: Position,
         outbox: &mut Outbox,
     ) {
@@ -134,7 +134,7 @@ impl TailSet {
                 format!("the replica is at its limit of {TAIL_COUNT_MAX} tails"),
             )
         } else {
-            self.tails.insert(session, Tail::new(now, client_id, from));
+            self.tails.insert(session, Tail::new(now, client_id, shard, from));
             return;
         };
         outbox.send_response(session, Response::Error { kind, message });
@@ -213,6 +213,7 @@ impl TailSet {
             archive,
             recent_start: state.get_position(),
             lane_count: self.lane_count,
+            columns: LaneColumns::ALL,
         };
         let mut has_advanced = false;
         for scan in self.result_scan.iter_mut().chain(&mut self.index_scan) {
@@ -272,6 +273,7 @@ impl TailSet {
             archive,
             recent_start,
             lane_count: self.lane_count,
+            columns: state.columns,
         };
         let applied_state = (&mut *state, applied_round);
         let has_new_chunks =

@@ -110,9 +110,10 @@ impl Scan {
             return Ok(None);
         };
         let (mut chunk, mut read_bytes, mut results) =
-            (Chunk::default(), 0, BatchResults::default());
-        chunk.cursor = self.cursor.clone();
-        for SourceBatch { first_position, batch, results: archived_results, .. } in read.batches {
+            (Chunk::new(self.next_position, self.cursor.clone()), 0, BatchResults::default());
+        for SourceBatch { first_position, lane, batch, results: archived_results, .. } in
+            read.batches
+        {
             let count = batch.get_count();
             let end = Position(first_position.0 + u64::from(count));
             read_bytes += batch.as_bytes().len();
@@ -124,6 +125,11 @@ impl Scan {
                 "a scan at position={} cannot continue with positions {first_position}..{end}",
                 self.next_position
             );
+            if !state.columns.is_whole(lane) {
+                chunk.skip_positions(end);
+                self.next_position = end;
+                continue;
+            }
             if let Some(archived_results) = archived_results {
                 results = archived_results;
             } else if !state.result_log.read_results(
@@ -134,7 +140,7 @@ impl Scan {
                 self.failure = Some(TailFailure::from_missing_results(self.next_position..end));
                 break;
             }
-            chunk.push_batch(first_position, batch, &results);
+            chunk.push_batch((first_position, lane), batch, &results);
             self.next_position = end;
         }
         if self.failure.is_none() && read.end_cursor.is_some() {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use lanecast_archive::{ArchiveError, ArchivedBatch, BlockContents, Segment};
 use lanecast_protocol::{
-    Batch, CommitTime, ErrorKind, OrderPoint, Outbox, Position, Round, Timestamp,
+    Batch, CommitTime, ErrorKind, LaneId, OrderPoint, Outbox, Position, Round, Timestamp,
 };
 
 use super::tail::TailFailure;
@@ -17,7 +17,7 @@ use crate::archiver::ArchiveLink;
 use crate::cursor_table::CursorTable;
 use crate::history::{HistoryReader, HistorySource};
 use crate::result_log::BatchResults;
-use crate::stream::StreamCursor;
+use crate::stream::{LaneColumns, StreamCursor};
 
 /// The means of all scans to read history.
 pub(super) struct HistoryContext<'a> {
@@ -26,12 +26,15 @@ pub(super) struct HistoryContext<'a> {
     pub archive: Option<&'a mut ArchiveLink>,
     pub recent_start: Position,
     pub lane_count: usize,
+    /// What a scan takes from the lanes' logs.
+    pub columns: LaneColumns,
 }
 
 pub(crate) struct SourceBatch {
     pub first_position: Position,
     /// The commit time is the highest of these so far.
     pub time: Option<CommitTime>,
+    pub lane: Option<LaneId>,
     pub batch: Batch,
     /// Present if the batch is from a segment that the reader's own state machine has written.
     pub results: Option<BatchResults>,
@@ -97,6 +100,7 @@ impl ScanSource {
                 let batches = batches.into_iter().map(|next| SourceBatch {
                     first_position: next.first_position,
                     time: next.time,
+                    lane: next.lane,
                     batch: next.batch,
                     results: None,
                 });
@@ -109,9 +113,10 @@ impl ScanSource {
                 let has_own_results = (reader.segment.as_ref())
                     .is_some_and(|segment| segment.contents.state_machine == state_machine);
                 let batches = (reader.batches.drain(..)).map(|next| {
-                    let ArchivedBatch { first_position, batch, results: codes, time, .. } = next;
+                    let ArchivedBatch { first_position, batch, results: codes, time, lane, .. } =
+                        next;
                     let results = has_own_results.then_some(BatchResults { codes, time });
-                    SourceBatch { first_position, time, batch, results }
+                    SourceBatch { first_position, time, lane, batch, results }
                 });
                 Some(SourceRead { batches: batches.collect(), end_cursor: None })
             }
@@ -250,10 +255,11 @@ fn open_source(
     awaited_reply_count: Option<u64>,
     context: &mut HistoryContext<'_>,
 ) -> Result<ScanSource, TailFailure> {
+    let columns = context.columns;
     let known_cursor = known_cursor.filter(|cursor| !context.cursor_table.is_trimmed(cursor));
     let cursors = [known_cursor, context.cursor_table.find_cursor(position)];
     if let Some(cursor) = cursors.into_iter().flatten().max_by_key(|cursor| cursor.order_point) {
-        return Ok(ScanSource::Lanes(context.source.open_reader(now, cursor)));
+        return Ok(ScanSource::Lanes(context.source.open_column_reader(now, cursor, columns)));
     }
     if position < context.get_archive_end() {
         return Ok(ScanSource::Archive(ArchiveReader::default()));
@@ -263,7 +269,7 @@ fn open_source(
         link.is_verification_needed = true;
         let cursor = link.build_verified_cursor(context.lane_count);
         if link.is_head_known && !context.cursor_table.is_trimmed(&cursor) {
-            return Ok(ScanSource::Lanes(context.source.open_reader(now, &cursor)));
+            return Ok(ScanSource::Lanes(context.source.open_column_reader(now, &cursor, columns)));
         }
         // Lanes trim only what is archived, so the next head will hold the position.
         let head_reply_count = awaited_reply_count.unwrap_or(link.head_reply_count + 2);
@@ -279,7 +285,10 @@ fn open_source(
     let oldest = oldest.filter(|cursor| cursor.order_point.position < context.recent_start);
     let cursor =
         oldest.ok_or_else(|| describe_discarded_history(position..context.recent_start))?;
-    Ok(ScanSource::Probe(context.source.open_reader(now, cursor), cursor.order_point))
+    Ok(ScanSource::Probe(
+        context.source.open_column_reader(now, cursor, columns),
+        cursor.order_point,
+    ))
 }
 
 fn describe_discarded_history(positions: Range<Position>) -> TailFailure {

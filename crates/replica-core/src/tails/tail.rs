@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use lanecast_protocol::{
     BatchBuilder, ClientId, CommitTime, ErrorKind, Position, Response, ResultCode, StateMachine,
-    Timestamp, Transaction, push_time,
+    TailShard, Timestamp, Transaction, push_time,
 };
 
 use super::chunk::Chunk;
@@ -39,6 +39,8 @@ impl TailFailure {
 
 pub(super) struct Tail {
     pub client_id: ClientId,
+    /// The lanes that it reads, unless it reads all.
+    pub shard: Option<TailShard>,
     position: Position,
     /// The latest known point in the lanes' logs at or before `position`. A new scan starts there,
     /// so a tail that loses its scan loses no work.
@@ -59,9 +61,15 @@ pub(super) struct Tail {
 }
 
 impl Tail {
-    pub fn new(now: Timestamp, client_id: ClientId, from: Position) -> Tail {
+    pub fn new(
+        now: Timestamp,
+        client_id: ClientId,
+        shard: Option<TailShard>,
+        from: Position,
+    ) -> Tail {
         Tail {
             client_id,
+            shard,
             position: from,
             cursor: None,
             progress_at: now,
@@ -149,7 +157,7 @@ impl Tail {
             }
         };
         let (end, scanned_bytes) =
-            chunk.visit_candidates(*client_id, self.position, push_if_visible);
+            chunk.visit_candidates((*client_id, self.shard), self.position, push_if_visible);
         self.position = end;
         self.record_progress(now, chunk.cursor.as_ref());
         scanned_bytes

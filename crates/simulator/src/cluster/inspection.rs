@@ -38,6 +38,11 @@ impl Cluster {
         replicas
     }
 
+    /// Returns the apply-only replicas that have a shard, with that shard.
+    pub fn list_shard_replicas(&self) -> Vec<(NodeId, lanecast_protocol::TailShard)> {
+        self.config.nodes.iter().filter_map(|node| Some((node.id, node.tail_shard?))).collect()
+    }
+
     pub fn list_lanes(&self) -> Vec<LaneId> {
         self.config.iter_lanes().map(|(lane, _)| lane).collect()
     }

@@ -2,7 +2,7 @@
 
 use lanecast_protocol::{
     ClientId, ClientIdentity, Endpoint, Epoch, ErrorKind, Input, NodeId, Position, Request,
-    Response, Role, SessionId,
+    Response, Role, SessionId, TailShard,
 };
 
 use super::Cluster;
@@ -18,6 +18,7 @@ pub struct TailId(usize);
 pub struct TailState {
     client_id: ClientId,
     replica: NodeId,
+    shard: Option<TailShard>,
     /// All visible transactions from the first position and below this one have arrived.
     pub position: Position,
     /// Why the replica has ended the tail, if it has.
@@ -36,13 +37,33 @@ impl Cluster {
         from: Position,
         epoch: Epoch,
     ) -> TailId {
+        self.send_tail_request((replica, None), client_id, from, epoch)
+    }
+
+    /// Opens a tail of `shard`, or with `None` of all lanes.
+    pub fn open_shard_tail(
+        &mut self,
+        (replica, shard): (NodeId, Option<TailShard>),
+        client_id: ClientId,
+        from: Position,
+    ) -> TailId {
+        self.send_tail_request((replica, shard), client_id, from, Epoch(self.config.get_epoch()))
+    }
+
+    fn send_tail_request(
+        &mut self,
+        (replica, shard): (NodeId, Option<TailShard>),
+        client_id: ClientId,
+        from: Position,
+        epoch: Epoch,
+    ) -> TailId {
         let tail = TailId(self.tails.len());
-        self.tails.push(TailState { client_id, replica, position: from, error: None });
+        self.tails.push(TailState { client_id, replica, shard, position: from, error: None });
         let endpoint = Endpoint { node: replica, role: Role::Replica };
         let session = SessionId(FIRST_SESSION + tail.0 as u64);
         let identity = ClientIdentity { client_id, home_region: self.config.regions[0].clone() };
         self.post_input(endpoint, Input::SessionOpened { session, identity });
-        let request = Request::Tail { from, epoch };
+        let request = Request::build_tail(from, epoch, shard);
         self.post_input(endpoint, Input::Request { session, request });
         tail
     }
@@ -57,7 +78,11 @@ impl Cluster {
         let tail = &mut self.tails[index as usize];
         match *response {
             Response::Transactions { ref outcomes, ref times, end, ref batch } => {
-                self.oracle.check_tail_frame(tail.client_id, tail.position..end, outcomes, batch);
+                let reader = (tail.client_id, tail.shard);
+                self.oracle.check_tail_frame(reader, tail.position..end, outcomes, batch);
+                let is_partial = tail.shard.is_some()
+                    && (1..(end.0 - tail.position.0) as usize).contains(&outcomes.len());
+                self.oracle.coverage.record_if(RareState::ShardFrame, is_partial);
                 self.oracle.check_tail_times(outcomes, times);
                 tail.position = end;
             }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use lanecast_archive::{ArchivedBatch, Segment};
 use lanecast_protocol::{
-    Batch, ClientId, EntryId, LogIndex, Position, ResultCode, StateMachine, Transaction,
+    Batch, ClientId, EntryId, LogIndex, Position, ResultCode, StateMachine, TailShard, Transaction,
 };
 use lanecast_replica_core::AppliedBatch;
 
@@ -76,10 +76,10 @@ impl Oracle {
         );
     }
 
-    /// Checks that a frame holds exactly what `client_id` may read of `positions`.
+    /// Checks that a frame holds exactly what `client_id` may read of `positions` in `shard`.
     pub fn check_tail_frame(
         &self,
-        client_id: ClientId,
+        (client_id, shard): (ClientId, Option<TailShard>),
         positions: Range<Position>,
         outcomes: &[(Position, ResultCode)],
         batch: &Batch,
@@ -88,14 +88,17 @@ impl Oracle {
             let ordered = &self.get_order()[position as usize];
             let (id, payload, result) = (&ordered.id[..], &ordered.payload[..], ordered.result);
             let transaction = Transaction { client_id: ordered.client_id, id, payload };
-            (self.order.ledger.is_visible_to(client_id, transaction, result))
+            let is_in_shard = shard.is_none_or(|TailShard { index, count }| {
+                ordered.lane.0 % u16::from(count) == u16::from(index)
+            });
+            (is_in_shard && self.order.ledger.is_visible_to(client_id, transaction, result))
                 .then_some(((Position(position), result), transaction))
         });
         require!(
             positions.start <= positions.end
                 && expected.eq(outcomes.iter().copied().zip(batch.iter())),
             "P2",
-            "the tail of client_id={client_id} gets {outcomes:?} for positions={positions:?}"
+            "the tail of client_id={client_id} gets {outcomes:?} for positions={positions:?} of shard={shard:?}"
         );
     }
 }

@@ -36,7 +36,7 @@ impl Oracle {
             let is_forwarded = !is_from_member && !feed.entries.is_empty();
             self.coverage.record_if(RareState::EntriesForwarded, is_forwarded);
             let mut formats = feed.entries.iter().map(|entry| entry.batch.get_format());
-            let is_partial = formats.any(|format| format == BatchFormat::Operations);
+            let is_partial = formats.any(|format| format == BatchFormat::Partial);
             self.coverage.record_if(RareState::ForwardedOperations, is_forwarded && is_partial);
         }
         if let Some((_, cursors)) = envelope.message.as_feed_request() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{ClientId, ErrorKind, HistoryPolicy, NodeId, Position, Role};
+use lanecast_protocol::{ClientId, ErrorKind, HistoryPolicy, NodeId, Position, Role, TailShard};
 use rand::RngExt;
 
 use super::injector::FaultInjector;
@@ -20,11 +20,22 @@ fn choose_full_replica(cluster: &Cluster, random: &mut Random) -> NodeId {
     choose_item(random, &cluster.list_full_replicas())
 }
 
+/// Returns each replica with each shard of the cluster that it serves, and the full ones with `None`.
+fn list_tail_sources(cluster: &Cluster) -> Vec<(NodeId, Option<TailShard>)> {
+    let mut sources = Vec::from_iter(cluster.list_full_replicas().into_iter().map(|id| (id, None)));
+    let full_replica = sources[0].0;
+    for (replica, shard) in cluster.list_shard_replicas() {
+        sources.extend([replica, replica, full_replica].map(|id| (id, Some(shard))));
+    }
+    sources
+}
+
 /// Sometimes opens a tail or injects an archive fault, on top of the run's other faults.
 pub fn inject_history_fault(injector: &mut FaultInjector<'_>) {
     let has_archive = injector.cluster.get_config().retention.get_archive_url().is_some();
     match injector.random.random_range(0..16) {
         0 => open_tail(injector),
+        5..9 if !injector.cluster.list_shard_replicas().is_empty() => open_tail(injector),
         1..5 if has_archive => inject_archive_fault(injector),
         _ => {}
     }
@@ -45,15 +56,15 @@ fn inject_archive_fault(injector: &mut FaultInjector<'_>) {
 
 fn open_tail(FaultInjector { cluster, random, .. }: &mut FaultInjector<'_>) {
     let from = Position(random.random_range(0..=cluster.get_order().len() as u64));
-    cluster.open_tail(
-        choose_full_replica(cluster, random),
+    cluster.open_shard_tail(
+        choose_item(random, &list_tail_sources(cluster)),
         ClientId(random.random_range(1..4)),
         from,
     );
 }
 
 /// Requires a converged cluster without faults. The archive must reach the end of the order, and a
-/// tail must read all of it, or with `discard` all from the position that it is told.
+/// tail, and one of a replica with a shard, must read all of it, or with `discard` all from the position that it is told.
 pub fn check_history(cluster: &mut Cluster, random: &mut Random) {
     let (end, policy) =
         (Position(cluster.get_order().len() as u64), cluster.get_config().retention.history);
@@ -62,7 +73,16 @@ pub fn check_history(cluster: &mut Cluster, random: &mut Random) {
             cluster.get_archived_position() >= end
         });
     }
-    let (replica, mut from) = (choose_full_replica(cluster, random), Position(0));
+    check_tail(cluster, (choose_full_replica(cluster, random), None), end);
+    let shard_replicas = cluster.list_shard_replicas();
+    if !shard_replicas.is_empty() {
+        let (replica, shard) = choose_item(random, &shard_replicas);
+        check_tail(cluster, (replica, Some(shard)), end);
+    }
+}
+
+fn check_tail(cluster: &mut Cluster, (replica, shard): (NodeId, Option<TailShard>), end: Position) {
+    let (policy, mut from) = (cluster.get_config().retention.history, Position(0));
     // Until then the replica refuses the tail as `Unavailable`, and a client would use another one.
     let replica_count = cluster.list_nodes_with_role(Role::Replica).len() as u32;
     let backfill_timeout = BACKFILL_TIMEOUT_PER_PEER * (replica_count + 2);
@@ -73,7 +93,7 @@ pub fn check_history(cluster: &mut Cluster, random: &mut Random) {
                 && !replica.is_suspended()
         });
     loop {
-        let tail = cluster.open_tail(replica, ClientId::OPERATOR, from);
+        let tail = cluster.open_shard_tail((replica, shard), ClientId::OPERATOR, from);
         cluster.wait_until(
             TAIL_TIMEOUT.saturating_sub(backfill_time),
             "the tail ends",

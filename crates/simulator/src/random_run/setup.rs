@@ -29,6 +29,8 @@ pub fn draw_topology(random: &mut Random) -> Topology {
         aggregator_count: choose_item(random, &[0, 0, 2]),
         relay_count: 0,
         apply_only_replica_count: 0,
+        shard_replica_count: 0,
+        tail_shard_count: 1,
         has_mixed_splits: true,
         retention: RetentionConfig {
             log_retention_s: choose_item(random, &[0.0, 0.0, 0.5]),
@@ -70,7 +72,7 @@ pub fn add_trees(topology: &mut Topology, random: &mut Random) {
     }
 }
 
-/// In one run of four, adds apply-only replicas, sometimes enough for trees, and memos that make most
+/// In one run of four, adds apply-only replicas, sometimes enough for trees and mostly with shards, and memos that make most
 /// batches large enough for columns.
 pub fn add_apply_only_replicas(topology: &mut Topology, load: &mut Load, random: &mut Random) {
     if random.random_bool(0.25) {
@@ -80,6 +82,9 @@ pub fn add_apply_only_replicas(topology: &mut Topology, load: &mut Load, random:
         topology.replica_count =
             topology.replica_count.max(topology.region_count) + topology.apply_only_replica_count;
         load.memo_bytes_max = load.memo_bytes_max.max(2000);
+        let count = topology.apply_only_replica_count;
+        topology.shard_replica_count = choose_item(random, &[0, count.div_ceil(2), count, count]);
+        topology.tail_shard_count = choose_item(random, &[2, 2, 2, 3]);
     }
 }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    BatchFormat, ColumnSelection, Endpoint, EntryId, FeedCursor, FeedPriority, LogIndex, NodeId,
-    NodeMessage, RelayMessage, ReplicaMessage, Role,
+    BatchFormat, ClientId, ColumnSelection, Endpoint, EntryId, ErrorKind, FeedCursor, FeedPriority,
+    LogIndex, NodeId, NodeMessage, Position, RelayMessage, ReplicaMessage, Role,
 };
 use lanecast_simulator::{Cluster, Envelope, Load, Topology};
 
@@ -46,7 +46,7 @@ fn measure_received_share(
         for batch in entries.iter().map(|entry| &entry.batch) {
             received_bytes += batch.as_bytes().len();
             record_bytes += batch.get_record_bytes();
-            has_forwarded |= is_forwarded && batch.get_format() == BatchFormat::Operations;
+            has_forwarded |= is_forwarded && batch.get_format() == BatchFormat::Partial;
         }
     }
     assert!(record_bytes > 1 << 20, "record_bytes={record_bytes}");
@@ -136,4 +136,67 @@ fn replicas_follow_while_their_kinds_change() {
         cluster.run_for(SECOND / 2);
     }
     assert_equal_hashes(&mut cluster);
+}
+
+/// Starts one full replica, two for each of four shards, and three that only apply.
+fn start_sharded_cluster() -> Cluster {
+    let mut topology = Topology {
+        region_count: 1,
+        lane_count: 8,
+        replica_count: 12,
+        apply_only_replica_count: 11,
+        shard_replica_count: 8,
+        tail_shard_count: 4,
+        has_mixed_splits: false,
+        ..Topology::default()
+    };
+    topology.settings.compression = false;
+    let mut cluster = Cluster::start(separate_roles(topology), 1);
+    cluster.start_load(LOAD);
+    cluster.run_for(SECOND);
+    cluster
+}
+
+#[test]
+fn replicas_of_a_shard_receive_its_bytes_and_serve_it_without_a_full_replica() {
+    let mut cluster = start_sharded_cluster();
+    let (full_replica, sources) = (cluster.list_full_replicas()[0], cluster.list_shard_replicas());
+    cluster.cut_power(full_replica);
+    // The restarted replicas read their tails' first positions from the lanes.
+    sources[..4].iter().for_each(|&(replica, _)| cluster.restart_node(replica));
+    cluster.run_for(SECOND);
+    let replicas = Vec::from_iter(sources.iter().map(|&(replica, _)| replica));
+    let mut tails = Vec::new();
+    let (share, _) = measure_received_share(&mut cluster, &replicas, |cluster| {
+        for &(replica, shard) in &sources {
+            for client_id in [ClientId::OPERATOR, ClientId(1), ClientId(2), ClientId(3)] {
+                tails.push(cluster.open_shard_tail((replica, Some(shard)), client_id, Position(0)));
+            }
+        }
+        cluster.run_for(2 * SECOND);
+    });
+    assert!((0.25..0.35).contains(&share), "share={share}");
+    cluster.start_node(full_replica);
+    assert_equal_hashes(&mut cluster);
+    cluster.run_for(SECOND / 4);
+    for tail in tails.into_iter().map(|tail| cluster.get_tail(tail)) {
+        assert_eq!((tail.position.0, tail.error), (cluster.get_order().len() as u64, None));
+    }
+}
+
+#[test]
+fn replica_of_a_shard_refuses_other_tails() {
+    let mut cluster = start_sharded_cluster();
+    let (replica, own_shard) = cluster.list_shard_replicas()[0];
+    let missing = ErrorKind::HistoryUnavailable { earliest_position: Position(u64::MAX) };
+    for (shard, expected) in [
+        (None, missing),
+        ("2/4".parse().ok(), missing),
+        ("1/2".parse().ok(), missing),
+        (Some(lanecast_protocol::TailShard { count: 0, ..own_shard }), ErrorKind::Invalid),
+    ] {
+        let tail = cluster.open_shard_tail((replica, shard), ClientId::OPERATOR, Position(0));
+        cluster.run_for(SECOND / 10);
+        assert_eq!(cluster.get_tail(tail).error, Some(expected), "shard={shard:?}");
+    }
 }

@@ -91,6 +91,7 @@ fn run_init(options: &ClusterOptions, layout: &ClusterDirectory) -> Result<PortR
         format!("--proxy-scope={proxy_scope}"),
     ]);
     command.args(topology.full_replica_count.map(|count| format!("--full-replica-count={count}")));
+    command.args(topology.tail_shard_count.map(|count| format!("--tail-shard-count={count}")));
     // A workload measures exactly the roles that it states.
     let has_single_node = topology.aggregator_count == 1 || topology.gateway_count == 1;
     let lacks_replicas = topology.replica_count < 3 || topology.full_replica_count == Some(1);

@@ -45,6 +45,8 @@ pub struct Topology {
     pub replica_count: usize,
     /// The full replicas of each region; `None` selects the default of `lanecast init`.
     pub full_replica_count: Option<usize>,
+    /// `None` selects the default of `lanecast init`.
+    pub tail_shard_count: Option<u8>,
     pub member_count: usize,
     pub gateway_count: usize,
     pub aggregator_count: usize,
@@ -74,6 +76,7 @@ impl Default for Topology {
             lane_node_count: 9,
             replica_count: 6,
             full_replica_count: None,
+            tail_shard_count: None,
             member_count: 3,
             gateway_count: 0,
             aggregator_count: 0,

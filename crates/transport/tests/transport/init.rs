@@ -34,21 +34,46 @@ fn dedicated_gateways_and_relays_have_one_role() {
 }
 
 #[test]
-fn large_region_keeps_two_full_replicas_by_default() {
-    for (replica_count, full_replica_count, expected) in
-        [(24, None, 24), (25, None, 18), (120, None, 6), (120, Some(40), 120), (6, Some(1), 3)]
-    {
+fn large_region_has_few_full_replicas_and_a_larger_one_has_shards() {
+    // The expected numbers of full replicas, of those with a shard, and of apply-only ones with statements.
+    for (replica_count, full_replica_count, tail_shard_count, expected) in [
+        (24, None, None, [24, 0, 0]),
+        (25, None, None, [18, 0, 1]),
+        (57, None, None, [6, 0, 3]),
+        (60, None, None, [3, 24, 3]),
+        (120, None, None, [3, 24, 3]),
+        (120, None, Some(0), [6, 0, 3]),
+        (120, Some(2), Some(8), [6, 48, 3]),
+        (120, Some(40), None, [120, 0, 0]),
+        (6, Some(1), None, [3, 0, 3]),
+        (12, Some(1), Some(2), [3, 9, 3]),
+    ] {
         let root = TempDir::new().unwrap();
         let options = InitOptions {
             replica_count,
             full_replica_count,
+            tail_shard_count,
             bank_count: 0,
             ..InitOptions::default()
         };
         let config = initialize_cluster(&ClusterDirectory::new(root.path()), &options).unwrap();
-        let full_count = config.nodes.iter().filter(|node| node.is_full_replica()).count();
-        assert_eq!(full_count, expected, "replica_count={replica_count}");
-        assert_eq!(config.nodes.iter().filter(|node| node.statements).count(), 3);
+        let count_nodes = |is_counted: fn(&lanecast_protocol::NodeConfig) -> bool| {
+            config.nodes.iter().filter(|node| is_counted(node)).count()
+        };
+        let counts = [
+            count_nodes(|node| node.is_full_replica()),
+            count_nodes(|node| node.tail_shard.is_some()),
+            count_nodes(|node| node.apply_only && node.statements),
+        ];
+        assert_eq!(counts, expected, "replica_count={replica_count}");
+        assert_eq!(count_nodes(|node| node.statements), 3);
+    }
+    for (tail_shard_count, expected) in [(4, "needs a region with"), (17, "is outside 0..=16")] {
+        let root = TempDir::new().unwrap();
+        let options =
+            InitOptions { tail_shard_count: Some(tail_shard_count), ..Default::default() };
+        let error = initialize_cluster(&ClusterDirectory::new(root.path()), &options).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
     }
 }
 

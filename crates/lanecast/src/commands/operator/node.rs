@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use lanecast_protocol::{ClusterConfig, NodeConfig, Role, Round};
-use lanecast_setup::{ClusterEditor, FULL_REPLICA_COUNT, Holder, Registry};
+use lanecast_setup::{ClusterEditor, Holder, Registry, count_default_full_replicas};
 use lanecast_testbed::cluster::OPERATOR_NAME;
 use lanecast_transport::cluster_files::{
     AUTHORITY_CERTIFICATE_FILE, RootCertificate, load_certificates,
@@ -94,10 +94,13 @@ pub struct AddArguments {
     /// Make the node's replica keep the accounts' statements.
     #[arg(long)]
     statements: bool,
-    /// Whether the node's replica receives only what its state machine reads, and serves no tails [default: true
-    /// without --statements, if the region has an apply-only replica and two full ones].
+    /// Whether the node's replica receives only what its state machine, statements and tail shard need
+    /// [default: true with --tail-shard, or if the region has an apply-only replica and enough full ones].
     #[arg(long, value_name = "true|false")]
     apply_only: Option<bool>,
+    /// Make the node's apply-only replica serve the tails of this part of the lanes, such as 1/4.
+    #[arg(long, value_name = "NUMBER/COUNT")]
+    tail_shard: Option<lanecast_protocol::TailShard>,
     #[command(flatten)]
     machine: MachineArguments,
 }
@@ -147,15 +150,15 @@ fn parse_role(text: &str) -> Result<Role, serde::de::value::Error> {
 fn is_apply_only_by_default(config: &ClusterConfig, node: &NodeConfig) -> bool {
     let mut peers = config.nodes.iter().filter(|peer| peer.region == node.region);
     let full_count = peers.clone().filter(|peer| peer.is_full_replica() && !peer.draining).count();
+    let has_shards = peers.clone().any(|peer| peer.tail_shard.is_some());
     node.is_full_replica()
-        && !node.statements
         && !node.roles.contains(&Role::Relay)
-        && full_count >= FULL_REPLICA_COUNT
+        && full_count >= count_default_full_replicas(config, has_shards)
         && peers.any(|peer| peer.apply_only)
 }
 
 fn add_node(arguments: AddArguments) -> Result<()> {
-    let AddArguments { region, roles, statements, apply_only, machine } = arguments;
+    let AddArguments { region, roles, statements, apply_only, tail_shard, machine } = arguments;
     let MachineArguments { name, address, http_address, metrics_address, validity, flags } =
         machine;
     let mut editor = flags.open_current_editor()?;
@@ -163,7 +166,8 @@ fn add_node(arguments: AddArguments) -> Result<()> {
     let mut node =
         NodeConfig { id, name, region, address, roles, statements, ..NodeConfig::default() };
     (node.http_address, node.metrics_address) = (http_address, metrics_address);
-    node.apply_only = apply_only.unwrap_or_else(|| is_apply_only_by_default(&editor.config, &node));
+    let is_default = tail_shard.is_some() || is_apply_only_by_default(&editor.config, &node);
+    (node.apply_only, node.tail_shard) = (apply_only.unwrap_or(is_default), tail_shard);
     editor.config.nodes.push(node.clone());
     editor.validate_change()?;
     validity.issue_credentials(&editor, &[Holder::Node(node.clone())])?;

@@ -51,6 +51,7 @@ pub struct NodeReport<'a> {
     pub is_draining: bool,
     /// According to the cluster file.
     pub is_apply_only: bool,
+    pub tail_shard: Option<String>,
     pub disk: Option<DiskSpace>,
     certificate_expiry_s: Option<u64>,
     pub roles: BTreeMap<Role, RoleEntry>,
@@ -168,6 +169,7 @@ fn build_node_report<'a>(
         revision: process.map(|process| process.revision),
         is_draining: process.map_or(node.draining, |process| process.is_draining),
         is_apply_only: node.apply_only,
+        tail_shard: node.tail_shard.map(|shard| shard.to_string()),
         disk: process.and_then(|process| process.disk),
         certificate_expiry_s: process.map(|process| process.certificate_expiry_s),
         roles,

@@ -86,8 +86,11 @@ fn write_nodes(output: &mut impl Write, report: &ClusterReport, has_all: bool) -
             status.extend(
                 entry.not_ready_reason.iter().map(|reason| format!("; NOT READY: {reason}")),
             );
-            let kind =
-                if node.is_apply_only && *role == Role::Replica { " (apply-only)" } else { "" };
+            let kind = match (role, &node.tail_shard) {
+                (Role::Replica, Some(shard)) => format!(" (shard {shard})"),
+                (Role::Replica, None) if node.is_apply_only => " (apply-only)".to_owned(),
+                _ => String::new(),
+            };
             rows.push([name, region, address, revision, disk, format!("{role}{kind}"), status]);
         }
     }
