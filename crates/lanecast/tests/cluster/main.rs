@@ -32,6 +32,7 @@ mod installation;
 mod iso20022;
 mod leader_crash;
 mod ledger;
+mod ledger_model;
 mod machines;
 mod membership;
 mod misconfiguration;

@@ -1,0 +1,151 @@
+//! Random holds, exchanges and controls on real processes while nodes are killed, compared with the
+//! independent model of the ledger's manual.
+
+#[path = "../../../ledger/tests/model/generator.rs"]
+mod generator;
+#[path = "../../../ledger/tests/model/specification.rs"]
+mod specification;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use generator::{CLIENT_COUNT, Generator};
+use lanecast_client::Tail;
+use lanecast_ledger::{AccountId, HoldId, Operation, StatementQuery, get_result_name};
+use lanecast_postings::{Record, Value};
+use lanecast_protocol::Position;
+use specification::Model;
+
+use crate::support::*;
+
+const ROUND_COUNT: usize = 24;
+const OPERATIONS_PER_ROUND: usize = 400;
+/// Holds expire within a few rounds, so that posts, voids and the cluster's expiries race.
+const TIMEOUT_MS_MAX: u32 = 600;
+/// The first replica submits the expiries, and has statements.
+const FAULTY_NODES: [&str; 2] = ["replica-east-1", "lane-east-1"];
+
+/// The model's state after the order that `tail` has read, and what each client should see of it.
+struct Replay {
+    tail: Tail,
+    model: Model,
+    /// By position.
+    results: Vec<(Posting, &'static str)>,
+    /// The position, kind and amount of each account's entries.
+    statements: BTreeMap<u64, Vec<(Position, &'static str, i128)>>,
+    visible_positions: BTreeMap<u32, Vec<Position>>,
+}
+
+impl Replay {
+    async fn read_to_head(&mut self, cluster: &TestCluster) {
+        let head = cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
+        while self.tail.get_next_position() < head {
+            let batch = self.tail.receive().await.unwrap();
+            for (position, transaction, result) in batch.iter() {
+                let client = transaction.client_id.0;
+                let posting = Posting::from_bytes(client, transaction.id, transaction.payload);
+                self.model.time_ms = batch.find_time(position).unwrap().to_unix_ms();
+                let outcome = self.model.apply_payload(client, transaction.payload);
+                let name = outcome.as_ref().map_or_else(|name| *name, |_| "posted");
+                assert_eq!(get_result_name(result), name, "{posting:?} at position={position}");
+                self.results.push((posting, name));
+                let effects = outcome.unwrap_or_default();
+                for (account, kind, amount) in effects.entries {
+                    self.statements.entry(account).or_default().push((position, kind, amount));
+                }
+                for bank in 1..CLIENT_COUNT {
+                    if bank == client || effects.is_public || effects.readers.contains(&bank) {
+                        self.visible_positions.entry(bank).or_default().push(position);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Later positions hold only expiries that are rejected.
+    async fn compare_reads(&self, cluster: &TestCluster) {
+        let (end, mut reader) = (self.tail.get_next_position(), cluster.open_reader(OPERATOR));
+        let (request, expected) = self.model.build_balance_query();
+        assert_eq!(reader.query(end, &request).await.unwrap().response, expected);
+        for (&account, expected) in &self.statements {
+            let query = StatementQuery::new(AccountId(account));
+            let page = reader.fetch_statement_page(end, &query).await.unwrap();
+            let entries = page.entries.iter().map(|entry| {
+                let mut fields = Record::from_statement_entry(entry).0.into_iter();
+                let Some((_, Value::Name(kind))) = fields.find(|field| field.0 == "kind") else {
+                    panic!("{entry:?} has no kind");
+                };
+                (entry.position, kind, i128::from(entry.change.get_amount()))
+            });
+            assert_eq!(&Vec::from_iter(entries), expected, "account={account}");
+            assert_eq!(page.get_closing_balance() as i128, self.model.accounts[&account].balance);
+        }
+        for (&bank, expected) in &self.visible_positions {
+            let (mut tail, mut positions) =
+                (cluster.open_reader(bank).tail(Position(0)), Vec::new());
+            while tail.get_next_position() < end {
+                positions.extend(tail.receive().await.unwrap().iter().map(|row| row.0));
+            }
+            assert_eq!(&positions, expected, "bank={bank}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn results_tails_and_statements_agree_with_the_model_across_kills() {
+    let mut cluster = TestCluster::start_without_accounts(|_| {}).await;
+    cluster.wait_until_ready().await.unwrap();
+    let mut replay = Replay {
+        tail: cluster.open_reader(OPERATOR).tail(Position(0)),
+        model: Model { has_version_2: true, time_ms: 1 << 40, ..Model::default() },
+        results: Vec::new(),
+        statements: BTreeMap::new(),
+        visible_positions: BTreeMap::new(),
+    };
+    let mut generator = Generator::new(0, TIMEOUT_MS_MAX);
+    for round in 0..ROUND_COUNT {
+        // The calls of a round are concurrent, so their order differs from this forecast.
+        let mut forecast = replay.model.clone();
+        let postings = Vec::from_iter((0..OPERATIONS_PER_ROUND).map(|index| {
+            let (client, payload) = generator.generate_submission(&forecast);
+            _ = forecast.apply_payload(client, &payload);
+            Posting::from_bytes(client, format!("{round}-{index}").as_bytes(), &payload)
+        }));
+        match round % 12 {
+            4 => cluster.kill_node(FAULTY_NODES[round / 12]).unwrap(),
+            8 => cluster.restart_node(FAULTY_NODES[round / 12]).unwrap(),
+            _ => {}
+        }
+        let calls = cluster.submit_postings(postings).await;
+        if round == 2 {
+            run_command(&mut cluster.build_command("snapshot"), 0).await;
+        }
+        replay.read_to_head(&cluster).await;
+        assert_all_acknowledged(&calls);
+        for call in calls {
+            let (posting, name) = &replay.results[call.status.get_position().unwrap().0 as usize];
+            assert_eq!(
+                (&posting.id, Some(*name)),
+                (&call.posting.id, call.result.map(get_result_name))
+            );
+        }
+    }
+    // The operator voids the holds with a changed or maximal timeout. The idle cluster expires the rest.
+    let horizon_ms = replay.model.time_ms + u64::from(TIMEOUT_MS_MAX);
+    let holds = replay.model.holds.iter().filter(|(_, hold)| hold.expiry_ms > horizon_ms);
+    let voids = Vec::from_iter(holds.map(|(&(debit, number), hold)| {
+        let (debit, credit) = (AccountId(debit), AccountId(hold.leg.credit));
+        let operation = Operation::Void { debit, credit, hold: HoldId(number) };
+        Posting::new(OPERATOR, &format!("void-{debit}-{number}"), &operation)
+    }));
+    cluster.submit_postings(voids).await;
+    wait_until("the cluster has expired its holds", async || {
+        replay.read_to_head(&cluster).await;
+        replay.model.holds.is_empty()
+    })
+    .await;
+    replay.compare_reads(&cluster).await;
+    cluster.wait_until_replicas_agree(replay.tail.get_next_position()).await;
+
+    let kinds = BTreeSet::from_iter(replay.statements.values().flatten().map(|entry| entry.1));
+    assert!(kinds.is_superset(&["hold_posted", "voided", "expired"].into()), "{kinds:?}");
+}
