@@ -19,7 +19,12 @@ pub fn check_file(input: &[u8]) -> bool {
         Err(_) => (AccountMap::read_csv(ACCOUNTS, None).unwrap(), input),
     };
     let header = MessageHeader { id: 0, creation_time: "2026-04-01".parse().unwrap() };
-    let options = ReadOptions { map: &map, encoding: None, now: header.creation_time };
+    let options = ReadOptions {
+        map: &map,
+        encoding: None,
+        now: header.creation_time,
+        has_dated_ids: input.len().is_multiple_of(2),
+    };
     let message = Message::read_xml(document, options);
     let (is_valid, mut report) = (message.list_errors().next().is_none(), Vec::new());
     if is_valid {

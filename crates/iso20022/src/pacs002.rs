@@ -61,6 +61,11 @@ pub fn write_status_report(
     let mut xml = start_report(output, header, message, group_status, None)?;
     for (transfer, outcome) in message.transfers.iter().zip(outcomes) {
         let (status, reason) = get_transfer_status(outcome);
+        let cause = match outcome.0 {
+            SubmitStatus::Refused(refusal) => Some(format!("{}: {refusal}", outcome.0.get_name())),
+            _ => None,
+        };
+        let reason = reason.map(|(code, name)| (code, cause.as_deref().unwrap_or(name)));
         let position = outcome.0.get_position().filter(|_| outcome.0.is_acknowledged());
         let position = position.map(|position| position.to_string());
         write_transfer(&mut xml, &transfer.references, status, reason, position.as_deref())?;

@@ -1,11 +1,12 @@
 //! Reads and checks a whole `FIToFICstmrCdtTrf` of any version.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 
 use chrono::{DateTime, NaiveDate};
 use encoding_rs::Encoding;
-use lanecast_postings::QuotedBytes;
+use lanecast_ledger::{AccountId, Operation};
+use lanecast_postings::QuotedId;
 use lanecast_protocol::CommitTime;
 
 use crate::currency::{format_decimal, parse_decimal};
@@ -25,6 +26,8 @@ pub struct ReadOptions<'a> {
     /// The encoding of input without a byte-order mark. The default is UTF-8.
     pub encoding: Option<&'static Encoding>,
     pub now: CommitTime,
+    /// Whether each ID is scoped by its `IntrBkSttlmDt`.
+    pub has_dated_ids: bool,
 }
 
 /// A pacs.008, as far as it is readable. Submit it only if [`Message::list_errors`] has none.
@@ -51,6 +54,7 @@ enum Section {
 struct MessageReader<'a> {
     map: &'a AccountMap,
     latest_date: NaiveDate,
+    has_dated_ids: bool,
     message: Message,
     namespace: String,
     section: Section,
@@ -73,6 +77,7 @@ impl Message {
         let mut reader = MessageReader {
             map: options.map,
             latest_date: latest_time.date_naive(),
+            has_dated_ids: options.has_dated_ids,
             message: Message::default(),
             namespace: String::new(),
             section: Section::Envelope,
@@ -107,6 +112,17 @@ impl Message {
         transfer_errors.chain(self.error.iter().map(|(_, error)| error.clone()))
     }
 
+    /// Returns the distinct accounts that the valid transfers debit.
+    pub fn list_debit_accounts(&self) -> Vec<AccountId> {
+        let accounts = self.transfers.iter().filter_map(|transfer| {
+            match Operation::decode(&transfer.posting.as_ref().ok()?.payload) {
+                Ok((Operation::Transfer { debit, .. }, _)) => Some(debit),
+                other => unreachable!("{other:?} is not a transfer"),
+            }
+        });
+        Vec::from_iter(BTreeSet::from_iter(accounts))
+    }
+
     /// The control sums count each of two equal transfers, and the cluster would pay only one.
     fn refuse_repeated_ids(&mut self) {
         let mut ids =
@@ -115,7 +131,7 @@ impl Message {
             }));
         ids.sort_unstable();
         let repeats = ids.windows(2).filter(|pair| pair[0].0 == pair[1].0).map(|pair| {
-            let (id, line_number) = (QuotedBytes(pair[0].0), self.transfers[pair[0].1].line_number);
+            let (id, line_number) = (QuotedId(pair[0].0), self.transfers[pair[0].1].line_number);
             (pair[1].1, format!("the transfer on line {line_number} also has the ID {id}"))
         });
         for (index, message) in Vec::from_iter(repeats) {
@@ -207,8 +223,12 @@ impl MessageReader<'_> {
                     *self.sums.entry(currency).or_default() += u128::from(amount);
                     self.amount_count += 1;
                 }
-                let context =
-                    TransferContext { map: self.map, group_header, latest_date: self.latest_date };
+                let context = TransferContext {
+                    map: self.map,
+                    group_header,
+                    latest_date: self.latest_date,
+                    has_dated_ids: self.has_dated_ids,
+                };
                 self.message.transfers.push(context.build_transfer(self.line_number, &fields));
             }
             (Section::Envelope | Section::Root | Section::Supplement, _) => {}

@@ -1,7 +1,7 @@
 //! Turns the fields of one `CdtTrfTxInf` into a posting.
 
 use chrono::NaiveDate;
-use lanecast_ledger::{AccountId, Operation};
+use lanecast_ledger::{AccountId, BusinessDate, Operation};
 use lanecast_postings::Posting;
 use serde::Serialize;
 
@@ -160,6 +160,7 @@ pub(crate) struct TransferContext<'a> {
     pub map: &'a AccountMap,
     pub group_header: &'a Fields,
     pub latest_date: NaiveDate,
+    pub has_dated_ids: bool,
 }
 
 impl TransferContext<'_> {
@@ -201,6 +202,13 @@ impl TransferContext<'_> {
             .into_iter()
             .find_map(|part| part.find_text("IntrBkSttlmDt"));
         settlement_date.map_or(Ok(()), |date| self.check_date(date))?;
+        let id = match (self.has_dated_ids, settlement_date) {
+            (false, _) => id.into(),
+            (true, None) => return Err("IntrBkSttlmDt is missing, and --dated-ids needs it".into()),
+            (true, Some(text)) => (text[..10].parse::<BusinessDate>())
+                .map_err(|error| format!("IntrBkSttlmDt: {error}"))?
+                .scope_id(id.as_bytes()),
+        };
         let memo = Memo {
             end_to_end_id: references.end_to_end_id.as_deref(),
             settlement_date,
@@ -212,7 +220,7 @@ impl TransferContext<'_> {
             creditor_reference: fields.find_text("RmtInf/Strd/CdtrRefInf/Ref"),
         };
         let memo = serde_json::to_vec(&memo).expect("a memo has only strings");
-        Posting::new(id.into(), &Operation::Transfer { debit, credit, amount }, &memo)
+        Posting::new(id, &Operation::Transfer { debit, credit, amount }, &memo)
             .map_err(|error| error.message)
     }
 

@@ -26,7 +26,8 @@ fn build_map() -> AccountMap {
 }
 
 fn read_with_map(input: impl Read, map: &AccountMap) -> Message {
-    Message::read_xml(input, ReadOptions { map, encoding: None, now: build_header().creation_time })
+    let now = build_header().creation_time;
+    Message::read_xml(input, ReadOptions { map, encoding: None, now, has_dated_ids: false })
 }
 
 /// Reads the example after replacing each text with another.

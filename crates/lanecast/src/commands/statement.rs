@@ -78,6 +78,7 @@ async fn print_statements(arguments: Arguments) -> anyhow::Result<ExitCode> {
     // All accounts have one range, however long the command runs.
     let mut range = None;
     loop {
+        writer.check_accounts(&mut reader, head, &accounts).await?;
         if let Some(&account) = accounts.first() {
             let (positions, epoch) = match range.clone() {
                 Some(range) => range,

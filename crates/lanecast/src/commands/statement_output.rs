@@ -4,12 +4,13 @@ use std::io::{self, BufWriter};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use lanecast_client::Reader;
 use lanecast_iso20022::{BookedEntry, StatementPeriod, StatementWriter};
 use lanecast_ledger::AccountId;
 use lanecast_postings::{Record, Value};
 use lanecast_protocol::Position;
 
-use super::iso_files::{build_message_header, load_account_map};
+use super::iso_files::{build_message_header, check_currencies, load_account_map};
 use super::output_stream::{OutputStream, write_stderr_line};
 use super::row_output::{RowFormat, RowWriter, write_text_fields};
 
@@ -53,6 +54,17 @@ impl StatementOutput {
         };
         ensure!(account_map.is_none(), "--account-map needs --format camt.053");
         Ok(StatementOutput::Rows(RowWriter::new(output, format, columns)?))
+    }
+
+    /// Call it before the rows of `accounts` are written. `head` is the end of the order.
+    pub async fn check_accounts(
+        &self,
+        reader: &mut Reader,
+        head: Position,
+        accounts: &[AccountId],
+    ) -> anyhow::Result<()> {
+        let StatementOutput::Camt053 { writer, .. } = self else { return Ok(()) };
+        check_currencies(reader, head, writer.get_map(), accounts).await
     }
 
     /// States whether the closing balances can still change.

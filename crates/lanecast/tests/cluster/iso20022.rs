@@ -67,3 +67,49 @@ async fn message_is_checked_settled_once_and_stated() {
     let order = cluster.verify_order(&[]).await;
     assert!(order.balances.contains(&(21, 250)), "{:?}", order.balances);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn dated_ids_are_scoped_by_the_settlement_date() {
+    let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    fs::write(directory.path().join("accounts.csv"), ACCOUNTS).unwrap();
+    run_command(&mut cluster.build_command("set-id-policy business-date 1"), 0).await;
+    let submit_file = async |date: &str, flag: &str, exit_code| {
+        fs::write(directory.path().join("a.xml"), PAYMENTS.replace("2026-03-31", date)).unwrap();
+        let arguments = format!("submit a.xml --client bank-1 --account-map accounts.csv {flag}");
+        run_command(cluster.build_command(&arguments).current_dir(&directory), exit_code).await.0
+    };
+    for date in ["2026-03-30", "2026-03-31", "2026-03-31"] {
+        assert_eq!(find_texts(&submit_file(date, "--dated-ids", 0).await, "TxSts")[0], "ACSC");
+    }
+    let report = submit_file("2026-03-31", "", 1).await;
+    assert_eq!(find_texts(&report, "TxSts"), ["PDNG", "PDNG"]);
+    assert!(find_texts(&report, "AddtlInf")[0].contains("date"), "{report}");
+    let mut command =
+        cluster.build_command("statement 21 --format camt.053 --account-map accounts.csv");
+    let (statement, _) = run_command(command.current_dir(&directory), 0).await;
+    assert_eq!(find_texts(&statement, "TxId"), ["pay-1", "pay-1"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn map_must_agree_with_the_currencies_of_the_ledger() {
+    let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let write_file = |name, text: &str| fs::write(directory.path().join(name), text).unwrap();
+    write_file("payments.xml", PAYMENTS);
+    write_file("accounts.csv", "identifier,account,currency\nAAAADEFF,100,EUR\nBBBBFRPP,101,EUR\n");
+    write_file(
+        "open.csv",
+        "transaction_id,operation,first,count,owner,overdraft_limit,currency\n\
+         yen,open_accounts,100,2,1,1000000,JPY\n",
+    );
+    run_command(cluster.build_command("submit open.csv").current_dir(&directory), 0).await;
+    for arguments in ["submit payments.xml", "statement 100 --format camt.053"] {
+        let arguments = format!("{arguments} --client bank-1 --account-map accounts.csv");
+        let (output, errors) =
+            run_command(cluster.build_command(&arguments).current_dir(&directory), 2).await;
+        assert_eq!(output, "");
+        assert!(errors.contains("has EUR in the account map, but JPY in the ledger"), "{errors}");
+    }
+    let (answer, _) =
+        run_command(&mut cluster.build_command("lookup pay-1 --client bank-1"), 1).await;
+    assert!(answer.contains("not_seen"), "{answer}");
+}

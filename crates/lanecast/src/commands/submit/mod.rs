@@ -68,6 +68,9 @@ pub struct Arguments {
     /// columns identifier, account and currency.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["no_precheck", "decimal_places"])]
     account_map: Option<PathBuf>,
+    /// Send each ID of a pacs.008 with its IntrBkSttlmDt, for a bank with the ID policy business-date.
+    #[arg(long, requires = "account_map")]
+    dated_ids: bool,
     /// Submit each row after the previous one has its outcome. By default a row waits only for
     /// the earlier rows that open, fund or change the limit of its accounts.
     #[arg(long)]

@@ -4,15 +4,16 @@ use std::io::BufWriter;
 use std::path::Path;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use indicatif::ProgressBar;
-use lanecast_client::open_pipeline;
+use lanecast_client::{Reader, open_pipeline};
 use lanecast_iso20022::{Message, ReadOptions, write_rejection_report, write_status_report};
 use lanecast_postings::{InvalidPosting, Posting, Row, escape_message};
 use tokio::sync::mpsc;
 
 use super::submission::Submission;
 use super::{Arguments, COLUMNS, CONNECT_TIMEOUT_MAX, QUEUED_ROW_COUNT_MAX};
-use crate::commands::iso_files::{build_message_header, load_account_map};
+use crate::commands::iso_files::{build_message_header, check_currencies, load_account_map};
 use crate::commands::output_stream::{OutputStream, write_stderr_line};
 use crate::commands::posting_input::{Input, InputRow, RowReceiver};
 use crate::commands::row_output::{AnswerPrinter, RowFormat};
@@ -23,7 +24,8 @@ pub async fn submit_message(arguments: &Arguments, map_path: &Path) -> anyhow::R
     let encoding = arguments.input.build_options(credentials.get_identity().client_id).encoding;
     let map = load_account_map(map_path, encoding)?;
     let (output, row_format) = (OutputStream::open_standard_output()?, arguments.get_row_format());
-    let options = ReadOptions { map: &map, encoding, now: build_message_header()?.creation_time };
+    let now = build_message_header()?.creation_time;
+    let options = ReadOptions { map: &map, encoding, now, has_dated_ids: arguments.dated_ids };
     let mut message = Message::read_xml(progress.wrap_read(stream), options);
     progress.reset();
 
@@ -43,8 +45,15 @@ pub async fn submit_message(arguments: &Arguments, map_path: &Path) -> anyhow::R
 
     let options = arguments.client.build_options();
     let deadline = options.deadline;
-    let (submitter, events) = open_pipeline(config, &credentials, options)?;
+    let (submitter, events) = open_pipeline(config.clone(), &credentials, options.clone())?;
     submitter.connect_within(deadline.min(CONNECT_TIMEOUT_MAX)).await?;
+    // The ledger requires that the credit account has the currency of the debit account.
+    let check_debit_accounts = async {
+        let mut reader = Reader::new(config, &credentials, options)?;
+        let head = reader.fetch_head_position().await?;
+        check_currencies(&mut reader, head, &map, &message.list_debit_accounts()).await
+    };
+    check_debit_accounts.await.context("nothing was submitted")?;
     let mut submission = Submission::new(submitter, deadline, true, arguments)?;
     let rows = spawn_rows(&mut message, &progress);
     let outcome = submission.submit_rows(rows, events, &progress).await;

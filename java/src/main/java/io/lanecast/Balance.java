@@ -1,6 +1,7 @@
 package io.lanecast;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Optional;
 
 /** An account in the state that includes exactly the transactions below {@link #getPosition}. */
 public final class Balance extends Row {
@@ -21,6 +22,14 @@ public final class Balance extends Row {
 
     public long getBalance() {
         return getLong("balance");
+    }
+
+    public long getReserved() {
+        return getLong("reserved");
+    }
+
+    public Optional<String> findCurrency() {
+        return findText("currency");
     }
 
     public long getOverdraftLimit() {

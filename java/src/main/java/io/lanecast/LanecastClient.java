@@ -7,6 +7,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +94,12 @@ public final class LanecastClient implements AutoCloseable {
         return lookUpIds(transactionIds, Map.of());
     }
 
-    /** {@code fields} are further fields of the request, such as {@code client_id} or an encoding. */
+    /** Looks up IDs that were submitted with {@link Posting#withIdDate}. */
+    public List<LookupAnswer> lookUpIds(List<String> transactionIds, LocalDate date) throws InterruptedException {
+        return lookUpIds(transactionIds, Map.of("transaction_id_date", date.toString()));
+    }
+
+    /** The request also has {@code fields}, such as {@code client_id} or {@code transaction_id_date}. */
     public List<LookupAnswer> lookUpIds(List<String> transactionIds, Map<String, ?> fields)
             throws InterruptedException {
         var body = Row.MAPPER.createObjectNode().putPOJO("transaction_ids", transactionIds);

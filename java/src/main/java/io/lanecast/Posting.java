@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.HexFormat;
 import java.util.List;
@@ -45,6 +46,27 @@ public final class Posting {
         return of(transactionId, "multi_transfer").withLegs(legs);
     }
 
+    /** Reserves the amount of {@code leg}. The payer chooses the number {@code hold}, and should not reuse it. */
+    public static Posting reserve(String transactionId, Leg leg, long hold, Duration timeout) {
+        return of(transactionId, "reserve").withAccounts(leg.debit(), leg.credit()).with("amount", leg.amount())
+                .withUnsigned("hold", hold).with("timeout_ms", timeout.toMillis());
+    }
+
+    /** Transfers the amount of {@code leg}, and releases the rest of the hold. */
+    public static Posting postHold(String transactionId, Leg leg, long hold) {
+        return of(transactionId, "post").withAccounts(leg.debit(), leg.credit()).with("amount", leg.amount())
+                .withUnsigned("hold", hold);
+    }
+
+    public static Posting voidHold(String transactionId, long debit, long credit, long hold) {
+        return of(transactionId, "void").withAccounts(debit, credit).withUnsigned("hold", hold);
+    }
+
+    /** The result {@code cancelled} means that the ID is never paid. After {@code CONFLICT}, look it up. */
+    public static Posting cancel(String transactionId) {
+        return of(transactionId, "cancel");
+    }
+
     public static Posting openAccounts(String transactionId, long first, int count, long owner, long overdraftLimit) {
         return of(transactionId, "open_accounts").withUnsigned("first", first).with("count", count)
                 .with("owner", owner).with("overdraft_limit", overdraftLimit);
@@ -80,6 +102,11 @@ public final class Posting {
 
     public Posting withLegs(List<Leg> legs) {
         return new Posting(transactionId, this, "legs", legs.stream().map(Leg::toFields).toList());
+    }
+
+    /** For a bank with the ID policy {@code business-date}. The date is part of the ID: store and repeat both. */
+    public Posting withIdDate(LocalDate date) {
+        return with("transaction_id_date", date.toString());
     }
 
     public Posting withMemo(String memo) {

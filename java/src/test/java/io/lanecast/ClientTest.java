@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -141,6 +142,67 @@ class ClientTest {
         assertEquals(9, payee.fetchBalances(List.of(41L)).get(0).getOverdraftLimit());
         submitPosted(operator, Posting.openAccounts("open-funding", 42, 1, 0, 0));
         submitPosted(operator, Posting.interestRun("interest", 0, LocalDate.of(2026, 3, 31), 42));
+    }
+
+    @Test
+    void holdsAndControlsReachThePayee() throws Exception {
+        long start = cluster.openAccounts(70);
+        var leg = new Leg(70, 71, 100);
+        submitPosted(payer, Posting.reserve("reserve-1", leg, 1, Duration.ofHours(1)));
+        submitPosted(payer, Posting.reserve("reserve-2", leg, -2, Duration.ofHours(1)));
+        assertEquals(200, payer.fetchBalances(List.of(70L)).get(0).getReserved());
+        submitPosted(payee, Posting.postHold("post-1", new Leg(70, 71, 60), 1));
+        submitPosted(payee, Posting.voidHold("void-2", 70, 71, -2));
+        submitPosted(payer, Posting.reserve("reserve-3", leg, 3, Duration.ofMillis(1)));
+        LocalCluster.waitUntil("the hold expires", () -> payer.fetchBalances(List.of(70L)).get(0).getReserved() == 0);
+        submitPosted(operator, Posting.of("freeze", "freeze_account").with("account", 71).with("frozen", "debits"));
+        submitPosted(operator,
+                Posting.of("move", "move_balance").withAccounts(71, 70).with("amount", 60).with("reason", "order"));
+        submitPosted(operator, Posting.of("close", "close_account").with("account", 71));
+
+        List<Transaction> transactions = readToEnd(payee, start);
+        assertEquals("reserve reserve post void reserve expire freeze_account move_balance close_account",
+                String.join(" ", transactions.stream().map(row -> row.getText("operation")).toList()));
+        assertEquals(List.of(new Leg(70, 71, 60), new Leg(71, 70, 60)),
+                transactions.stream().flatMap(row -> row.listPostedLegs().stream()).toList());
+        assertEquals("cancelled", payer.submit(Posting.cancel("doubtful")).join().findResult().orElseThrow());
+        assertEquals(Status.CONFLICT, payer.submit(Posting.transfer("doubtful", 70, 71, 1)).join().getStatus());
+    }
+
+    @Test
+    void exchangePostsBothCurrencies() throws Exception {
+        for (int account = 80; account < 84; account++) {
+            Posting opening = Posting.openAccounts("open-" + account, account, 1, 1 + account % 2, 1000);
+            submitPosted(operator, opening.with("currency", account < 82 ? "EUR" : "USD"));
+        }
+        List<Leg> legs = List.of(new Leg(80, 81, 900), new Leg(83, 82, 1000));
+        for (int index = 0; index < 2; index++) {
+            Leg own = legs.get(index);
+            Leg other = legs.get(1 - index);
+            submitPosted(index == 0 ? payer : payee, Posting.of("exchange", "reserve_exchange")
+                    .withAccounts(own.debit(), own.credit()).with("amount", own.amount()).with("hold", 1)
+                    .with("timeout_ms", 3_600_000).with("counter_account", other.credit())
+                    .with("counter_amount", other.amount()));
+        }
+        long position = submitPosted(payer, Posting.of("swap", "post_exchange").with("hold", 1).withLegs(legs));
+        assertEquals(legs, readToEnd(payee, position).get(0).listPostedLegs());
+        assertEquals("USD", payer.fetchBalances(List.of(82L)).get(0).findCurrency().orElseThrow());
+    }
+
+    @Test
+    void datedIdsAreDistinct() throws Exception {
+        submitPosted(operator, Posting.openAccounts("open-dated", 90, 2, 4, 10));
+        cluster.runSubcommand("set-id-policy", "business-date", "4");
+        LocalDate date = LocalDate.of(2026, 3, 31);
+        Posting posting = Posting.transfer("dated", 90, 91, 1);
+        try (var bank = cluster.openClient("bank-4")) {
+            long position = submitPosted(bank, posting.withIdDate(date));
+            submitPosted(bank, posting.withIdDate(date.plusDays(1)));
+            assertEquals(position, submitPosted(bank, posting.withIdDate(date)));
+            assertEquals(Status.INVALID, bank.submit(posting).join().getStatus());
+            assertEquals(position, bank.lookUpIds(List.of("dated"), date).get(0).findPosition().orElseThrow());
+        }
+        assertEquals(2, fetchBalance(91));
     }
 
     @Test
