@@ -29,6 +29,14 @@ impl StateMachine for AlteredLedger {
         self.ledger.get_name()
     }
 
+    fn get_highest_rule_version(&self) -> RuleVersion {
+        self.ledger.get_highest_rule_version()
+    }
+
+    fn set_rule_version(&mut self, version: RuleVersion) {
+        self.ledger.set_rule_version(version);
+    }
+
     fn apply_batch(&mut self, position: Position, batch: &Batch, results: &mut Vec<ResultCode>) {
         self.ledger.apply_batch(position, batch, results);
     }

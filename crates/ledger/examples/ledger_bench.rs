@@ -12,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use lanecast_ledger::{
-    AccountId, BusinessDate, HoldId, Ledger, OPEN_COUNT_MAX, Operation, Rejection,
+    AccountId, BusinessDate, Frozen, HoldId, Ledger, OPEN_COUNT_MAX, Operation, Rejection,
     decode_balance_response, encode_balance_query,
 };
 use lanecast_protocol::{
@@ -311,6 +311,16 @@ fn main() -> Result<(), Box<dyn Error>> {
     benchmark.measure_opening();
     benchmark.measure_transfers(1.0)?;
     benchmark.measure_transfers(0.0)?;
+    for frozen in [Frozen::Both, Frozen::None] {
+        post_operation(
+            &mut benchmark.ledger,
+            Operation::FreezeBank { owner: ClientId(1 << 20), frozen },
+        );
+        if frozen == Frozen::Both {
+            print!("while another bank is frozen: ");
+            benchmark.measure_transfers(1.0)?;
+        }
+    }
     for open_count in [10_000, 500_000] {
         let posts = benchmark.measure_holds(open_count)?;
         print!("  while they are open: ");

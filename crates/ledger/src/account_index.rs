@@ -103,6 +103,7 @@ pub(crate) struct AccountIndex {
     long_ranges: Vec<LongRange>,
     /// The result of `pack_single_account` for every account outside `long_ranges`.
     single_accounts: ShardedMap<u64>,
+    single_account_count: usize,
     /// The distinct holders of `single_accounts`, and the index of each.
     holders: Vec<Holder>,
     holder_indexes: BTreeMap<Holder, u32>,
@@ -142,6 +143,16 @@ impl AccountIndex {
         Some(AccountHandle { id, owner, currency, row_index })
     }
 
+    /// Returns whether the hash map outgrows the CPU cache, so that `prefetch_entry` pays.
+    pub fn has_large_map(&self) -> bool {
+        self.single_account_count > 1 << 17
+    }
+
+    #[inline]
+    pub fn prefetch_entry(&self, id: AccountId) {
+        self.single_accounts.prefetch_entry(id);
+    }
+
     /// Returns whether any account of `range` is in the index.
     pub fn overlaps_range(&self, range: AccountRange) -> bool {
         self.find_preceding_range(range.get_last())
@@ -158,6 +169,7 @@ impl AccountIndex {
             let checksum = range.compute_checksum(first);
             self.long_ranges.insert(index, LongRange { checksum, ..range });
         } else {
+            self.single_account_count += count as usize;
             let holder = (owner, currency);
             let holder_index = *self.holder_indexes.entry(holder).or_insert_with(|| {
                 self.holders.push(holder);

@@ -121,6 +121,10 @@ impl AccountTable {
         self.has_currencies
     }
 
+    pub fn get_index(&self) -> &AccountIndex {
+        &self.index
+    }
+
     pub fn get_totals(&self) -> Totals {
         self.totals
     }
@@ -174,6 +178,7 @@ impl AccountTable {
     }
 
     /// Requires `reserved <= AMOUNT_MAX`.
+    #[inline]
     pub fn set_reserved(&mut self, handle: AccountHandle, reserved: u64) {
         let row_index = handle.row_index as usize;
         let block = &mut self.reserved_blocks[row_index / BLOCK_ROW_COUNT];
@@ -185,6 +190,7 @@ impl AccountTable {
     }
 
     /// Snapshots omit the flag, so the frozen rows need not preserve it.
+    #[inline]
     pub fn set_flag(&mut self, handle: AccountHandle, has_flag: bool) {
         let account = &mut self.rows[handle.row_index as usize];
         let change = if account.has_flag() == has_flag { 0 } else { FLAG_MASK };
@@ -284,7 +290,7 @@ impl AccountTable {
     }
 
     /// Requires that the new absolute balance is at most `AMOUNT_MAX`.
-    #[inline]
+    #[inline(always)]
     pub fn add_to_balance(&mut self, handle: AccountHandle, change: i64) {
         self.frozen_rows.preserve_row(&self.rows, handle.row_index as usize);
         let balance = &mut self.rows[handle.row_index as usize].balance;

@@ -123,19 +123,37 @@ fn write_words<const N: usize>(tag: u8, words: [u64; N], output: &mut Vec<u8>) {
     output.extend(words.map(u64::to_le_bytes).as_flattened());
 }
 
-/// Returns the accounts and the hold of `payload`, if it reserves or posts.
-#[inline]
-pub(crate) fn decode_hold_key(payload: &[u8]) -> Option<([AccountId; 2], HoldId)> {
-    let [RESERVE_TAG | POST_TAG, fields @ ..] = payload else { return None };
-    let mut reader = FieldReader(fields);
-    let leg = reader.read_leg().ok()?;
-    Some(([leg.debit, leg.credit], reader.read_hold_id().ok()?))
+/// Returns the fields of `payload` if it is a `Reserve`, which has a timeout, or a `Post`: a fast path of `decode`.
+#[inline(always)]
+pub(crate) fn decode_hold_operation(payload: &[u8]) -> Option<(Leg, HoldId, Option<u32>)> {
+    let [tag @ (RESERVE_TAG | POST_TAG), fields @ ..] = payload else { return None };
+    let ([.., id], rest) = split_words::<4>(fields)?;
+    let timeout_ms =
+        if *tag == RESERVE_TAG { Some(u32::from_le_bytes(*rest.first_chunk()?)) } else { None };
+    Some((decode_leg(fields)?, HoldId(id), timeout_ms))
+}
+
+/// Reads `N` words after one length check. The errors of `FieldReader` cost 15 instructions per field.
+#[inline(always)]
+fn split_words<const N: usize>(fields: &[u8]) -> Option<([u64; N], &[u8])> {
+    let (bytes, rest) = fields.split_at_checked(8 * N)?;
+    let mut words = [0; N];
+    for (word, chunk) in words.iter_mut().zip(bytes.as_chunks().0) {
+        *word = u64::from_le_bytes(*chunk);
+    }
+    Some((words, rest))
+}
+
+#[inline(always)]
+fn decode_leg(fields: &[u8]) -> Option<Leg> {
+    let ([debit, credit, amount], _) = split_words(fields)?;
+    Some(Leg { debit: AccountId(debit), credit: AccountId(credit), amount })
 }
 
 /// Returns the fields of `payload` if it is a single transfer: the fast path of `decode`.
 #[inline]
 pub(crate) fn decode_transfer(payload: &[u8]) -> Option<Leg> {
-    FieldReader(payload.strip_prefix(&[TRANSFER_TAG])?).read_leg().ok()
+    decode_leg(payload.strip_prefix(&[TRANSFER_TAG])?)
 }
 
 impl Operation {

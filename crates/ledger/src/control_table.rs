@@ -96,19 +96,23 @@ pub(crate) struct AccountStatus {
     pub is_closed: bool,
 }
 
-const BANK_BUCKET_COUNT: usize = 1 << 10;
+/// The length of each array of counts. A power of 2.
+const BUCKET_COUNT: usize = 1 << 12;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct ControlTable {
     pub records: RecordMap<CONTROL_WORD_COUNT>,
-    /// The number of frozen banks by their ID modulo the length, so that other banks need no lookup.
-    frozen_bank_counts: Box<[u32; BANK_BUCKET_COUNT]>,
+    /// The number of controls of accounts and banks.
+    subject_count: usize,
+    /// For accounts and for banks, that number by `compute_bucket_index`, so that most others need no lookup.
+    /// Empty before the first control.
+    bucket_counts: Vec<u32>,
 }
 
-impl Default for ControlTable {
-    fn default() -> ControlTable {
-        ControlTable { records: RecordMap::default(), frozen_bank_counts: Box::new([0; _]) }
-    }
+#[inline]
+fn compute_bucket_index([kind, subject]: RecordKey) -> usize {
+    let hash = subject.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - BUCKET_COUNT.ilog2());
+    kind as usize * BUCKET_COUNT + hash as usize
 }
 
 impl ControlTable {
@@ -123,19 +127,31 @@ impl ControlTable {
         if value > 0 {
             self.records.insert_record(record);
         }
-        if kind == BANK_KIND {
-            let count = &mut self.frozen_bank_counts[subject as usize % BANK_BUCKET_COUNT];
+        if kind != CURRENCY_KIND {
+            self.bucket_counts.resize(2 * BUCKET_COUNT, 0);
+            let count = &mut self.bucket_counts[compute_bucket_index([kind, subject])];
             *count = *count + u32::from(value > 0) - u32::from(was_present);
+            self.subject_count =
+                self.subject_count + usize::from(value > 0) - usize::from(was_present);
         }
     }
 
+    /// Returns whether any account or bank is frozen or closed.
     #[inline]
-    pub fn may_be_frozen(&self, owner: ClientId) -> bool {
-        self.frozen_bank_counts[owner.0 as usize % BANK_BUCKET_COUNT] > 0
+    pub fn has_subjects(&self) -> bool {
+        self.subject_count > 0
     }
 
+    /// Returns false only if the account is neither frozen nor closed. Requires `has_subjects`.
+    #[inline(always)]
+    pub fn may_have_status(&self, account: AccountId, has_flag: bool, owner: ClientId) -> bool {
+        let is_used = |key| self.bucket_counts[compute_bucket_index(key)] > 0;
+        has_flag & is_used([ACCOUNT_KIND, account.0]) | is_used([BANK_KIND, owner.0.into()])
+    }
+
+    #[inline]
     pub fn has_account_control(&self, account: AccountId) -> bool {
-        self.get_value([ACCOUNT_KIND, account.0]) > 0
+        self.has_subjects() && self.get_value([ACCOUNT_KIND, account.0]) > 0
     }
 
     pub fn get_status(&self, account: AccountId, owner: ClientId) -> AccountStatus {

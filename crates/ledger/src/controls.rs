@@ -11,12 +11,15 @@ use crate::state::LedgerState;
 use crate::{AccountId, Frozen, Leg, REASON_BYTES_MAX, Rejection};
 
 impl LedgerState {
-    /// Returns false only if the account has no reserved amount, and is neither frozen nor closed.
-    #[inline]
+    /// Returns false only if the account is neither frozen nor closed.
+    #[inline(always)]
     pub fn may_be_restricted(&self, handle: AccountHandle) -> bool {
-        self.accounts.get_account(handle).has_flag() | self.controls.may_be_frozen(handle.owner)
+        let has_flag = self.accounts.get_account(handle).has_flag();
+        self.controls.has_subjects()
+            && self.controls.may_have_status(handle.id, has_flag, handle.owner)
     }
 
+    #[inline]
     pub fn update_flag(&mut self, handle: AccountHandle) {
         let has_flag =
             self.accounts.get_reserved(handle) > 0 || self.controls.has_account_control(handle.id);
@@ -25,7 +28,7 @@ impl LedgerState {
 
     #[inline]
     pub fn get_status(&self, handle: AccountHandle) -> AccountStatus {
-        match self.may_be_restricted(handle) && self.controls.records.get_record_count() > 0 {
+        match self.may_be_restricted(handle) {
             true => self.controls.get_status(handle.id, handle.owner),
             false => AccountStatus::default(),
         }
@@ -40,7 +43,20 @@ impl LedgerState {
     }
 
     /// Checks that an amount may pass from `debit` to `credit`.
+    #[inline(always)]
     pub fn check_controls(
+        &self,
+        debit: AccountHandle,
+        credit: AccountHandle,
+    ) -> Result<(), Rejection> {
+        let may_fail = debit.currency != credit.currency
+            || self.controls.has_subjects()
+                && self.may_be_restricted(debit) | self.may_be_restricted(credit);
+        if may_fail { self.check_restricted_pair(debit, credit) } else { Ok(()) }
+    }
+
+    #[cold]
+    fn check_restricted_pair(
         &self,
         debit: AccountHandle,
         credit: AccountHandle,

@@ -29,10 +29,13 @@ pub(crate) struct Reservation {
 }
 
 impl LedgerState {
+    /// `handles` is the result of `find_leg_accounts`, here and below.
+    #[inline]
     pub fn reserve_amount(
         &mut self,
         client_id: ClientId,
         Reservation { id, leg, timeout_ms, counter }: Reservation,
+        handles: [Option<AccountHandle>; 2],
         time_ms: u64,
     ) -> Result<(), Rejection> {
         require_condition(timeout_ms > 0, Rejection::InvalidTimeout)?;
@@ -41,7 +44,7 @@ impl LedgerState {
             let handle = self.accounts.find_owned_account(account, client_id);
             handle.ok_or(Rejection::AccountNotOwned)?;
         }
-        let [debit, credit] = Self::check_leg(client_id, leg, self.find_leg_accounts(leg))?;
+        let [debit, credit] = Self::check_leg(client_id, leg, handles)?;
         self.check_controls(debit, credit)?;
         require_condition(self.holds.find_hold(leg.debit, id).is_none(), Rejection::HoldExists)?;
         require_condition(self.holds.has_capacity(client_id), Rejection::TooManyHolds)?;
@@ -51,6 +54,7 @@ impl LedgerState {
         self.open_hold(debit, Hold { id, leg, expiry_ms, counter })
     }
 
+    #[inline(always)]
     pub fn open_hold(&mut self, debit: AccountHandle, hold: Hold) -> Result<(), Rejection> {
         let reserved = self.accounts.get_reserved(debit) + hold.leg.amount;
         require_condition(reserved <= AMOUNT_MAX, Rejection::BalanceOverflow)?;
@@ -60,46 +64,52 @@ impl LedgerState {
         Ok(())
     }
 
+    #[inline(always)]
     fn close_hold(&mut self, OpenHold { hold, debit, .. }: OpenHold) {
         self.holds.remove_hold(debit.owner, hold);
         self.accounts.set_reserved(debit, self.accounts.get_reserved(debit) - hold.leg.amount);
         self.update_flag(debit);
     }
 
-    fn find_open_hold(&self, id: HoldId, accounts: [AccountId; 2]) -> Option<OpenHold> {
-        let hold = self.holds.find_hold(accounts[0], id)?;
-        let [debit, credit] = self.find_leg_accounts(hold.leg);
-        (hold.leg.credit == accounts[1]).then_some(OpenHold {
-            hold,
-            debit: debit?,
-            credit: credit?,
-        })
+    #[inline(always)]
+    fn find_open_hold(
+        &self,
+        id: HoldId,
+        [debit, credit]: [Option<AccountHandle>; 2],
+    ) -> Option<OpenHold> {
+        let (debit, credit) = (debit?, credit?);
+        let hold = self.holds.find_hold(debit.id, id)?;
+        (hold.leg.credit == credit.id).then_some(OpenHold { hold, debit, credit })
     }
 
     /// Another bank gets the same result as for a missing hold.
+    #[inline(always)]
     fn find_postable_hold(
         &self,
         client_id: ClientId,
         id: HoldId,
         leg: Leg,
+        handles: [Option<AccountHandle>; 2],
         time_ms: u64,
     ) -> Result<OpenHold, Rejection> {
         require_amount(leg.amount)?;
-        let open = (self.find_open_hold(id, [leg.debit, leg.credit]))
+        let open = (self.find_open_hold(id, handles))
             .filter(|open| [open.debit.owner, open.credit.owner].contains(&client_id))
             .ok_or(Rejection::HoldNotFound)?;
         require_condition(time_ms < open.hold.expiry_ms, Rejection::HoldExpired)?;
         Ok(open)
     }
 
+    #[inline]
     pub fn post_hold(
         &mut self,
         client_id: ClientId,
         id: HoldId,
         leg: Leg,
+        handles: [Option<AccountHandle>; 2],
         time_ms: u64,
     ) -> Result<(), Rejection> {
-        let open = self.find_postable_hold(client_id, id, leg, time_ms)?;
+        let open = self.find_postable_hold(client_id, id, leg, handles, time_ms)?;
         require_condition(open.hold.counter.is_none(), Rejection::ExchangeMismatch)?;
         require_condition(leg.amount <= open.hold.leg.amount, Rejection::AmountExceedsHold)?;
         self.check_controls(open.debit, open.credit)?;
@@ -115,8 +125,9 @@ impl LedgerState {
         legs: [Leg; 2],
         time_ms: u64,
     ) -> Result<(), Rejection> {
-        let first = self.find_postable_hold(client_id, id, legs[0], time_ms)?;
-        let second = self.find_postable_hold(client_id, id, legs[1], time_ms)?;
+        let find_hold =
+            |leg| self.find_postable_hold(client_id, id, leg, self.find_leg_accounts(leg), time_ms);
+        let (first, second) = (find_hold(legs[0])?, find_hold(legs[1])?);
         let has_terms = |open: OpenHold, own: Leg, other: Leg| {
             open.hold.leg == own && open.hold.counter == Some((other.credit, other.amount))
         };
@@ -140,7 +151,8 @@ impl LedgerState {
         accounts: [AccountId; 2],
         time_ms: u64,
     ) -> Result<(), Rejection> {
-        let open = self.find_open_hold(id, accounts).ok_or(Rejection::HoldNotFound)?;
+        let handles = accounts.map(|account| self.accounts.find_account(account));
+        let open = self.find_open_hold(id, handles).ok_or(Rejection::HoldNotFound)?;
         if ![ClientId::OPERATOR, open.credit.owner].contains(&client_id) {
             require_condition(client_id == open.debit.owner, Rejection::HoldNotFound)?;
             require_condition(time_ms >= open.hold.expiry_ms, Rejection::HoldNotExpired)?;
@@ -155,7 +167,8 @@ impl LedgerState {
         accounts: [AccountId; 2],
         time_ms: u64,
     ) -> Result<(), Rejection> {
-        let open = self.find_open_hold(id, accounts).ok_or(Rejection::HoldNotFound)?;
+        let handles = accounts.map(|account| self.accounts.find_account(account));
+        let open = self.find_open_hold(id, handles).ok_or(Rejection::HoldNotFound)?;
         require_condition(time_ms >= open.hold.expiry_ms, Rejection::HoldNotExpired)?;
         self.close_hold(open);
         Ok(())

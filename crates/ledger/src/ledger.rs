@@ -1,14 +1,18 @@
 //! The ledger as a [`StateMachine`]. The rules are in `state`, `holds` and `controls`.
 
 use std::io;
+use std::ops::Range;
 
 use lanecast_protocol::{
     Batch, ClientId, CommitTime, PayloadSplit, Position, QueryError, ResultCode, RuleVersion,
     StateDigest, StateMachine, Transaction,
 };
 
-use crate::account_index::AccountHandle;
-use crate::codec::{PAYLOAD_SPLIT, decode_hold_key, decode_transfer};
+use crate::codec::PAYLOAD_SPLIT;
+use crate::holds::Reservation;
+use crate::prefetch::{
+    HoldOperation, OtherTransaction, Prefetcher, prefetch_hold_operations, prefetch_index,
+};
 use crate::query::{answer_account_query, find_readable_account};
 use crate::snapshot::SnapshotEncoder;
 use crate::state::{Environment, LedgerState};
@@ -29,15 +33,7 @@ pub struct Ledger {
     encoder: Option<SnapshotEncoder>,
     // Reused allocations. Their contents are not part of the state.
     leg_buffer: Vec<Leg>,
-    prefetched_transfers: Vec<Option<PrefetchedTransfer>>,
-}
-
-/// A single transfer between two accounts that were open when it was prefetched. Handles never
-/// change, so it stays valid whatever is applied before it.
-#[derive(Clone, Copy)]
-struct PrefetchedTransfer {
-    leg: Leg,
-    handles: [AccountHandle; 2],
+    prefetcher: Prefetcher,
 }
 
 impl Ledger {
@@ -58,39 +54,30 @@ impl Ledger {
         find_readable_account(&self.state.accounts, client_id, account).map(drop)
     }
 
-    /// Fills `prefetched_transfers` with one element per transaction, and loads their accounts into
-    /// the CPU cache. The loads have a loop of their own, so that their cache misses overlap.
-    fn prefetch_transfers<'a>(&mut self, transactions: impl Iterator<Item = Transaction<'a>>) {
-        let accounts = &self.state.accounts;
-        self.prefetched_transfers.clear();
-        self.prefetched_transfers.extend(transactions.map(|transaction| {
-            let leg = decode_transfer(transaction.payload)?;
-            let handles = [accounts.find_account(leg.debit)?, accounts.find_account(leg.credit)?];
-            Some(PrefetchedTransfer { leg, handles })
-        }));
-        for transfer in self.prefetched_transfers.iter().flatten() {
-            transfer.handles.into_iter().for_each(|handle| accounts.prefetch_account(handle));
-        }
-    }
-
-    /// Loads the accounts and the holds that `transactions` name into the CPU cache.
+    /// Applies the prefetched transfers at `indexes`.
     #[inline(never)]
-    fn prefetch_holds<'a>(&self, transactions: impl Iterator<Item = Transaction<'a>> + Clone) {
-        let LedgerState { accounts, holds, .. } = &self.state;
-        let keys = transactions.filter_map(|transaction| decode_hold_key(transaction.payload));
-        for (ids, _) in keys.clone() {
-            let handles = ids.map(|id| accounts.find_account(id));
-            handles.into_iter().flatten().for_each(|handle| accounts.prefetch_account(handle));
-            handles[0].into_iter().for_each(|debit| accounts.prefetch_reserved(debit));
-        }
-        for ([debit, _], id) in keys {
-            std::hint::black_box(holds.records.find_record([debit.0, id.0]));
+    fn apply_transfers(&mut self, indexes: Range<usize>, results: &mut Vec<ResultCode>) {
+        let state = &mut self.state;
+        for resolved in &self.prefetcher.transfers[indexes] {
+            let [debit, credit] = resolved.get_handles();
+            let result = state.post_checked_leg(debit, credit, resolved.leg.amount);
+            results.push(convert_result(result));
         }
     }
 
-    #[inline(never)] // Keeps the transfer loop small.
-    fn apply_transaction(&mut self, transaction: Transaction<'_>) -> Result<(), Rejection> {
-        let Transaction { client_id, payload, .. } = transaction;
+    fn apply_transaction(&mut self, other: &OtherTransaction<'_>) -> Result<(), Rejection> {
+        let Transaction { client_id, payload, .. } = other.transaction;
+        if let Some(HoldOperation { resolved, id, timeout_ms }) = other.hold_operation {
+            let (leg, [debit, credit]) = (resolved.leg, resolved.get_handles());
+            let (handles, time_ms) = ([Some(debit), Some(credit)], self.environment.get_time_ms());
+            return match timeout_ms {
+                Some(timeout_ms) => {
+                    let reservation = Reservation { id, leg, timeout_ms, counter: None };
+                    self.state.reserve_amount(client_id, reservation, handles, time_ms)
+                }
+                None => self.state.post_hold(client_id, id, leg, handles, time_ms),
+            };
+        }
         let (operation, _memo) = Operation::decode_with_buffer(payload, &mut self.leg_buffer)
             .map_err(|_| Rejection::MalformedOperation)?;
         let result = self.state.apply_operation(client_id, &operation, self.environment);
@@ -99,6 +86,11 @@ impl Ledger {
         }
         result
     }
+}
+
+#[inline(always)]
+fn convert_result(result: Result<(), Rejection>) -> ResultCode {
+    result.map_or_else(ResultCode::from, |()| ResultCode::SUCCESS)
 }
 
 impl StateMachine for Ledger {
@@ -123,24 +115,27 @@ impl StateMachine for Ledger {
     }
 
     fn apply_batch(&mut self, _: Position, batch: &Batch, results: &mut Vec<ResultCode>) {
-        let mut transactions = batch.iter();
+        let (mut transactions, mut others) = (batch.iter(), Vec::new());
         for _ in 0..(batch.get_count() as usize).div_ceil(PREFETCH_TRANSACTION_COUNT) {
-            self.prefetch_transfers(transactions.clone().take(PREFETCH_TRANSACTION_COUNT));
-            if self.prefetched_transfers.iter().any(Option::is_none) {
-                self.prefetch_holds(transactions.clone().take(PREFETCH_TRANSACTION_COUNT));
+            let index = self.state.accounts.get_index();
+            if index.has_large_map() {
+                prefetch_index(index, transactions.clone().take(PREFETCH_TRANSACTION_COUNT));
             }
-            for (index, transaction) in
-                transactions.by_ref().take(PREFETCH_TRANSACTION_COUNT).enumerate()
-            {
-                let result = match self.prefetched_transfers[index] {
-                    Some(PrefetchedTransfer { leg, handles: [debit, credit] }) => {
-                        let handles = [Some(debit), Some(credit)];
-                        self.state.post_resolved_leg(transaction.client_id, leg, handles)
-                    }
-                    None => self.apply_transaction(transaction),
-                };
-                results.push(result.map_or_else(ResultCode::from, |()| ResultCode::SUCCESS));
+            let next_transactions = transactions.by_ref().take(PREFETCH_TRANSACTION_COUNT);
+            self.prefetcher.prefetch_transactions(&self.state, next_transactions, &mut others);
+            if self.environment.rule_version > RuleVersion::FIRST && !others.is_empty() {
+                prefetch_hold_operations(&self.state, &mut others);
             }
+            let mut transfer_count = 0;
+            for other in &others {
+                if transfer_count < other.transfer_count {
+                    self.apply_transfers(transfer_count..other.transfer_count, results);
+                    transfer_count = other.transfer_count;
+                }
+                results.push(convert_result(self.apply_transaction(other)));
+            }
+            self.apply_transfers(transfer_count..self.prefetcher.transfers.len(), results);
+            others.clear();
         }
     }
 

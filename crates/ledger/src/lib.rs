@@ -40,6 +40,7 @@ mod interest_kernel;
 mod interest_pass;
 mod ledger;
 mod operation;
+mod prefetch;
 mod query;
 mod record_map;
 mod rejection;

@@ -8,6 +8,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use hashbrown::{DefaultHashBuilder, HashTable};
+use lanecast_protocol::prefetch_value;
 
 pub(crate) const SHARD_COUNT: usize = 1 << 12;
 
@@ -63,6 +64,24 @@ impl<const N: usize> RecordMap<N> {
     pub fn find_record(&self, key: RecordKey) -> Option<&[u64; N]> {
         let shard = self.shards.get(compute_shard_index(key))?;
         shard.records.find(self.hasher.hash_one(key), |record| get_key(record) == key)
+    }
+
+    #[inline]
+    pub fn prefetch_shard(&self, key: RecordKey) {
+        self.shards
+            .get(compute_shard_index(key))
+            .into_iter()
+            .for_each(|shard| prefetch_value(&shard.checksum));
+    }
+
+    /// Starts to load the first record that a search for `key` would compare, without waiting for it.
+    #[inline]
+    pub fn prefetch_record(&self, key: RecordKey) {
+        let Some(shard) = self.shards.get(compute_shard_index(key)) else { return };
+        if let Some(record) = shard.records.find(self.hasher.hash_one(key), |_| true) {
+            prefetch_value(&record[0]);
+            prefetch_value(&record[N - 1]);
+        }
     }
 
     /// Requires that the key of `record` is absent.

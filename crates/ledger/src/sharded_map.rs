@@ -3,6 +3,7 @@
 use std::hash::BuildHasher;
 
 use hashbrown::{DefaultHashBuilder, HashTable};
+use lanecast_protocol::prefetch_value;
 
 use crate::AccountId;
 
@@ -36,6 +37,15 @@ impl<V> ShardedMap<V> {
         let hash = self.hasher.hash_one(id);
         let entry = self.shards[compute_shard_index(hash)].find(hash, |entry| entry.0 == id)?;
         Some(&entry.1)
+    }
+
+    /// Starts to load the first entry that a search for `id` would compare, without waiting for it.
+    #[inline]
+    pub fn prefetch_entry(&self, id: AccountId) {
+        let hash = self.hasher.hash_one(id);
+        if let Some((other, _)) = self.shards[compute_shard_index(hash)].find(hash, |_| true) {
+            prefetch_value(other);
+        }
     }
 
     /// Requires that `id` is absent.

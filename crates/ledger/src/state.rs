@@ -42,6 +42,13 @@ pub(crate) struct Environment {
     pub time: Option<CommitTime>,
 }
 
+impl Environment {
+    /// Every position of rule version 2 has a time.
+    pub fn get_time_ms(self) -> u64 {
+        self.time.map_or(0, CommitTime::to_unix_ms)
+    }
+}
+
 impl LedgerState {
     /// Returns the number of the first day that no interest run in `currency` has closed.
     pub fn get_first_open_day(&self, currency: Currency) -> u32 {
@@ -97,7 +104,7 @@ impl LedgerState {
     ) -> Result<(), Rejection> {
         let is_known = operation.get_rule_version() <= environment.rule_version;
         require_condition(is_known, Rejection::MalformedOperation)?;
-        let time_ms = environment.time.map_or(0, CommitTime::to_unix_ms);
+        let time_ms = environment.get_time_ms();
         match *operation {
             Operation::Transfer { debit, credit, amount } => {
                 self.post_leg(client_id, Leg { debit, credit, amount })
@@ -108,6 +115,7 @@ impl LedgerState {
                 self.reserve_amount(
                     client_id,
                     Reservation { id, leg, timeout_ms, counter },
+                    self.find_leg_accounts(leg),
                     time_ms,
                 )
             }
@@ -125,11 +133,13 @@ impl LedgerState {
                 self.reserve_amount(
                     client_id,
                     Reservation { id, leg, timeout_ms, counter },
+                    self.find_leg_accounts(leg),
                     time_ms,
                 )
             }
             Operation::Post { debit, credit, amount, hold } => {
-                self.post_hold(client_id, hold, Leg { debit, credit, amount }, time_ms)
+                let leg = Leg { debit, credit, amount };
+                self.post_hold(client_id, hold, leg, self.find_leg_accounts(leg), time_ms)
             }
             Operation::PostExchange { hold, legs } => {
                 self.post_exchange(client_id, hold, legs, time_ms)
@@ -197,7 +207,7 @@ impl LedgerState {
     }
 
     /// Checks what never changes about `leg`, given the results of `find_leg_accounts`.
-    #[inline]
+    #[inline(always)]
     pub fn check_leg(
         client_id: ClientId,
         leg: Leg,
@@ -211,6 +221,7 @@ impl LedgerState {
     }
 
     /// Checks that `debit` has `amount` besides its reserved one, with an overdraft of `overdraft_limit`.
+    #[inline(always)]
     pub fn check_funds(
         &self,
         debit: AccountHandle,
@@ -224,7 +235,7 @@ impl LedgerState {
     }
 
     /// Requires different accounts, and `amount <= AMOUNT_MAX`.
-    #[inline]
+    #[inline(always)]
     pub fn move_amount(
         &mut self,
         debit: AccountHandle,
@@ -241,40 +252,30 @@ impl LedgerState {
     }
 
     fn post_leg(&mut self, client_id: ClientId, leg: Leg) -> Result<(), Rejection> {
-        self.post_resolved_leg(client_id, leg, self.find_leg_accounts(leg))
+        let [debit, credit] = Self::check_leg(client_id, leg, self.find_leg_accounts(leg))?;
+        self.post_checked_leg(debit, credit, leg.amount)
     }
 
-    /// Posts `leg`, given the results of `find_leg_accounts`.
+    /// Posts a leg that has passed `check_leg`.
     #[inline(always)]
-    pub fn post_resolved_leg(
+    pub fn post_checked_leg(
         &mut self,
-        client_id: ClientId,
-        leg: Leg,
-        handles: [Option<AccountHandle>; 2],
-    ) -> Result<(), Rejection> {
-        let [debit, credit] = Self::check_leg(client_id, leg, handles)?;
-        if self.may_be_restricted(debit)
-            | self.may_be_restricted(credit)
-            | (debit.currency != credit.currency)
-        {
-            self.check_restricted_leg(debit, credit, leg.amount)?;
-        } else {
-            let Account { balance, flagged_limit } = self.accounts.get_account(debit);
-            let required_balance = leg.amount as i64 - flagged_limit as i64;
-            require_condition(balance >= required_balance, Rejection::OverdraftLimitExceeded)?;
-        }
-        self.move_amount(debit, credit, leg.amount)
-    }
-
-    #[inline(never)] // Keeps the transfer loop small.
-    fn check_restricted_leg(
-        &self,
         debit: AccountHandle,
         credit: AccountHandle,
         amount: u64,
     ) -> Result<(), Rejection> {
         self.check_controls(debit, credit)?;
-        self.check_funds(debit, amount, self.accounts.get_account(debit).get_overdraft_limit())
+        let account = self.accounts.get_account(debit);
+        if account.has_flag() {
+            self.check_funds(debit, amount, account.get_overdraft_limit())?;
+        } else {
+            let required_balance = amount as i64 - account.flagged_limit as i64;
+            require_condition(
+                account.balance >= required_balance,
+                Rejection::OverdraftLimitExceeded,
+            )?;
+        }
+        self.move_amount(debit, credit, amount)
     }
 
     fn post_legs(&mut self, client_id: ClientId, legs: &[Leg]) -> Result<(), Rejection> {

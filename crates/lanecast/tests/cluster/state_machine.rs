@@ -81,7 +81,7 @@ async fn columns_give_the_ledger_its_results_and_a_second_state_machine_all_byte
         (Posting::build_transfer(1, "text").append_memo(&b"a=b ".repeat(500)), ResultCode::SUCCESS),
         (Posting::build_transfer(1, "random").append_random_memo(2000), ResultCode::SUCCESS),
         (Posting::from_bytes(1, b"truncated", &[3; 2000]), malformed),
-        (Posting::from_bytes(1, b"unknown", &[9; 2000]), malformed),
+        (Posting::from_bytes(1, b"unknown", &[99; 2000]), malformed),
     ];
     let mut calls = Vec::new();
     for (posting, expected) in &cases {

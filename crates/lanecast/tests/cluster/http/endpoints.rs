@@ -53,8 +53,10 @@ pub async fn check_submission_and_reads(cluster: &TestCluster) {
     assert_eq!(answers["answers"][0]["as_of"], "10");
 
     let expected = json!({"position": "10", "balances": [
-        {"account": "12", "owner": 1, "balance": "5", "overdraft_limit": "1000"},
-        {"account": "10", "owner": 1, "balance": "-600", "overdraft_limit": "1000"},
+        {"account": "12", "owner": 1, "balance": "5", "overdraft_limit": "1000", "currency": null,
+            "reserved": "0", "available": "5", "frozen": "none", "status": "open"},
+        {"account": "10", "owner": 1, "balance": "-600", "overdraft_limit": "1000", "currency": null,
+            "reserved": "0", "available": "-600", "frozen": "none", "status": "open"},
     ]});
     assert_eq!(bank.get_json("balances?accounts=12,10", 200).await, expected);
     for (query, ids) in [
