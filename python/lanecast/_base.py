@@ -11,6 +11,7 @@ from . import _native
 from .errors import ClosedError, InvalidRequestError
 from .models import (
     Balance,
+    Cancel,
     Id,
     Lookup,
     Operation,
@@ -158,6 +159,12 @@ class BaseSubscription:
 
         call = self._connection.receive_transactions(self._stream, start, self._epoch)
         return Request(call, store_batch)
+
+
+def build_cancellations(ids: Iterable[Id], date: datetime.date | None) -> list[Posting]:
+    if isinstance(ids, str | bytes):
+        raise TypeError("ids must be an iterable of IDs, not one ID")
+    return [Posting(id_, Cancel(), transaction_id_date=date) for id_ in ids]
 
 
 def build_time(unix_ms: int | None) -> datetime.datetime | None:

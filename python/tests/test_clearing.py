@@ -1,9 +1,11 @@
 """Holds, currencies and controls."""
 
+import asyncio
 import datetime
 from pathlib import Path
 
 import pytest
+from conftest import Accounts
 
 import lanecast as lc
 from lanecast import Client, Posting, Transfer
@@ -113,3 +115,18 @@ def test_invalid_fields_raise(operator: Client) -> None:
     for operation in operations:
         with pytest.raises(lc.InvalidRequestError):
             operator.submit(Posting("invalid", operation))
+
+
+def test_cancelled_id_is_never_paid(cluster: Path, bank: Client, accounts: Accounts) -> None:
+    paid, lost = accounts.build_postings(2)
+    position, ids = bank.submit(paid).position, [paid.transaction_id, lost.transaction_id]
+    answers = bank.cancel_ids(ids)
+    assert [answer.result for answer in answers] == ["posted", "cancelled"]
+    assert answers[0].position == position
+    assert bank.submit(lost).status == "conflict"
+
+    async def cancel_again() -> list[lc.Lookup]:
+        async with lc.AsyncClient(cluster, "bank-1") as client:
+            return await client.cancel_ids(ids)
+
+    assert asyncio.run(cancel_again()) == answers

@@ -22,6 +22,7 @@
 //! # }
 //! ```
 
+mod cancellation;
 mod client;
 mod connection;
 mod driver;

@@ -66,6 +66,8 @@ enum Command {
     Export(commands::export::Arguments),
     /// Report what became of transaction IDs.
     Lookup(commands::lookup::Arguments),
+    /// Make the outcomes of transaction IDs final: each keeps its result, or is never paid.
+    Cancel(commands::lookup::Arguments),
     /// Read account balances.
     Balance(commands::balance::Arguments),
     /// List accounts with their balances.
@@ -113,7 +115,8 @@ fn main() -> ExitCode {
         Command::Submit(arguments) => commands::submit::run_command(arguments),
         Command::Tail(arguments) => commands::tail::run_command(arguments),
         Command::Export(arguments) => commands::export::run_command(arguments),
-        Command::Lookup(arguments) => commands::lookup::run_command(arguments),
+        Command::Lookup(arguments) => commands::lookup::run_command(arguments, false),
+        Command::Cancel(arguments) => commands::lookup::run_command(arguments, true),
         Command::Accounts(arguments) => commands::accounts::run_command(arguments),
         Command::Statement(arguments) => commands::statement::run_command(arguments),
         Command::Balance(arguments) => commands::balance::run_command(arguments),

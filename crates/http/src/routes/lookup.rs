@@ -9,8 +9,9 @@ use axum::extract::{Path, Request};
 use axum::http::{StatusCode, Uri};
 use axum::response::Response;
 use lanecast_client::ClientError;
-use lanecast_postings::{IntegerStyle, Record, parse_id};
-use lanecast_protocol::{BusinessDate, ClientId, IdStatus};
+use lanecast_ledger::Operation;
+use lanecast_postings::{IntegerStyle, Posting, Record, parse_id};
+use lanecast_protocol::{BusinessDate, ClientId, IdStatus, Refusal, SubmitStatus};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
@@ -85,6 +86,29 @@ pub(super) async fn look_up_transactions(
     Extension(caller): Extension<Caller>,
     request: Request,
 ) -> Result<Response, ApiError> {
+    answer_ids(caller, request, false).await
+}
+
+/// Make the outcomes of at most 10,000 of the caller's transaction IDs final
+///
+/// Submits the operation `cancel` under each ID, and then looks it up. Repeat the request for each that is neither
+/// `final` with a `result` nor `expired`.
+#[utoipa::path(post, path = "/v1/cancellations", request_body = LookUp, responses(
+    (status = 200, body = LookUpAnswers, description = "`final` has the original `result`, or `cancelled` if the ID is never paid."),
+    (status = "default", body = ErrorBody, description = "The request has failed. Some IDs may be cancelled."),
+))]
+pub(super) async fn cancel_transactions(
+    Extension(caller): Extension<Caller>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    answer_ids(caller, request, true).await
+}
+
+async fn answer_ids(
+    caller: Caller,
+    request: Request,
+    cancels_ids: bool,
+) -> Result<Response, ApiError> {
     let (body, mut memory) = read_json_body(&caller, request).await?;
     let LookUp { transaction_ids, transaction_id_encoding, transaction_id_date, client_id } =
         parse_json(&body)?;
@@ -96,6 +120,22 @@ pub(super) async fn look_up_transactions(
         })
     });
     let ids: Vec<_> = ids.collect::<Result<_, _>>()?;
+    if cancels_ids {
+        if client_id.is_some() {
+            let message = "a client cancels only its own IDs; omit client_id";
+            return Err(ApiError::from_invalid_field("client_id", message));
+        }
+        let build_posting = |id: &Vec<u8>| {
+            Posting::new(id.clone(), &Operation::Cancel {}, b"").expect("the ID has a valid size")
+        };
+        let postings = ids.iter().map(build_posting).collect();
+        let batch = caller.get_backend().submitter.submit_batch(postings, memory).await;
+        let refusal = SubmitStatus::Refused(Refusal::Unauthorized);
+        if batch.outcomes.iter().any(|outcome| outcome.status == refusal) {
+            return Err(ApiError::new(StatusCode::FORBIDDEN, Refusal::Unauthorized.to_string()));
+        }
+        memory = batch.memory;
+    }
     let statuses = fetch_statuses(&caller, client_id, &ids).await?;
     let answers = (ids.iter().zip(&statuses))
         .map(|(id, &status)| Record::from_lookup(id, status).into_json(IntegerStyle::String));

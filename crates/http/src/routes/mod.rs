@@ -55,6 +55,7 @@ fn build_endpoints() -> (Router, String) {
         .routes(routes!(submit::submit_batch))
         .routes(routes!(lookup::look_up_transaction))
         .routes(routes!(lookup::look_up_transactions))
+        .routes(routes!(lookup::cancel_transactions))
         .routes(routes!(balances::read_balances))
         .routes(routes!(accounts::list_accounts))
         .routes(routes!(statement::read_statement))

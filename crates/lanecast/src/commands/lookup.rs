@@ -1,4 +1,5 @@
-//! `lanecast lookup`: reports the status of transaction IDs, without submitting anything.
+//! `lanecast lookup`: reports the status of transaction IDs, without submitting anything. `lanecast cancel`
+//! first submits a cancellation under each.
 
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -7,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
-use lanecast_client::{ClientError, Reader};
+use lanecast_client::{Client, ClientError, Reader};
 use lanecast_ledger::get_result_name;
 use lanecast_postings::{QuotedId, Record, Row, parse_id};
 use lanecast_protocol::{BusinessDate, ClientId, Epoch, ErrorKind, IdStatus};
@@ -56,13 +57,24 @@ pub struct Arguments {
     client: ClientFlags,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    build_runtime()?.block_on(print_statuses(arguments))
+pub fn run_command(arguments: Arguments, cancels_ids: bool) -> anyhow::Result<ExitCode> {
+    build_runtime()?.block_on(print_statuses(arguments, cancels_ids))
 }
 
-async fn print_statuses(arguments: Arguments) -> anyhow::Result<ExitCode> {
+async fn print_statuses(arguments: Arguments, cancels_ids: bool) -> anyhow::Result<ExitCode> {
     let (config, credentials) = arguments.client.identity.load_files()?;
+    ensure!(
+        !cancels_ids || arguments.owner.is_none(),
+        "a client cancels only its own IDs; omit --owner"
+    );
+    let client = match cancels_ids {
+        true => Some(
+            Client::connect(config.clone(), &credentials, arguments.client.build_options()).await?,
+        ),
+        false => None,
+    };
     let mut lookup = Lookup {
+        client,
         reader: Reader::new(config, &credentials, arguments.client.build_options())?,
         owner: arguments.owner.map_or(credentials.get_identity().client_id, ClientId),
         printer: AnswerPrinter::new(arguments.format, COLUMNS)?,
@@ -90,6 +102,8 @@ async fn print_statuses(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 struct Lookup {
+    /// Present if the IDs are to be cancelled.
+    client: Option<Client>,
     reader: Reader,
     owner: ClientId,
     printer: AnswerPrinter,
@@ -115,7 +129,11 @@ impl Lookup {
     async fn answer_rows(&mut self, rows: Vec<Row<Vec<u8>>>) -> anyhow::Result<()> {
         let ids: Vec<_> = rows.iter().flat_map(|row| &row.content).collect();
         let statuses = loop {
-            match self.reader.look_up_ids(Some(self.owner), &ids).await {
+            let outcome = match &self.client {
+                Some(client) => client.cancel_ids(&mut self.reader, &ids).await,
+                None => self.reader.look_up_ids(Some(self.owner), &ids).await,
+            };
+            match outcome {
                 Err(ClientError::Request {
                     kind: ErrorKind::RateLimited { retry_after_ms },
                     ..

@@ -43,3 +43,18 @@ pub async fn check_hold_in_balances_and_statements(cluster: &TestCluster) {
     assert_eq!(json!(columns), expected);
     assert_eq!(entries[2]["hold"], u64::MAX.to_string());
 }
+
+pub async fn check_cancellation(cluster: &TestCluster) {
+    let bank = Api::open(cluster, "bank-5");
+    let paid = bank.post_json("transactions", &build_transfer("paid", 50, 60, 1), 200).await;
+    let request = json!({"transaction_ids": ["paid", "lost"]});
+    let answers = bank.post_json("cancellations", &request, 200).await["answers"].take();
+    assert_eq!(select_field(answers.clone(), "result"), json!(["posted", "cancelled"]));
+    assert_eq!(answers[0]["position"], paid["position"]);
+    let late = bank.post_json("transactions", &build_transfer("lost", 50, 60, 1), 409).await;
+    assert_eq!(late["position"], answers[1]["position"]);
+    assert_eq!(bank.post_json("cancellations", &request, 200).await["answers"], answers);
+    let request = json!({"transaction_ids": ["lost"], "client_id": 5});
+    Api::open(cluster, "operator").post_json("cancellations", &request, 400).await;
+    bank.post_json("cancellations", &json!({"transaction_ids": [""]}), 400).await;
+}

@@ -43,6 +43,7 @@ async fn holds_currencies_and_controls_match_the_schemas() {
     let cluster = start_cluster().await;
     clearing::check_documented_operations(&cluster).await;
     clearing::check_hold_in_balances_and_statements(&cluster).await;
+    clearing::check_cancellation(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
