@@ -34,6 +34,7 @@ pub fn build_demo_workload(core_count: usize, directory: &Path) -> Result<Worklo
             conflict_ratio: 0.001,
             ..Traffic::default()
         },
+        prune_interval_s: None,
         phases: vec![Phase {
             duration_s: DURATION_S,
             rate,

@@ -39,7 +39,11 @@ pub fn estimate_data_bytes(workload: &Workload) -> u64 {
     let id_count = (workload.traffic.id_dates).map_or(count, |dates| {
         count_within(2.0 * dates.day_s * f64::from(dates.kept_day_count + 1))
     });
-    let archive_count = if retention.archive_url.is_some() { count } else { 0.0 };
+    let archive_count = match workload.prune_interval_s {
+        Some(interval_s) => count_within(3.0 * interval_s),
+        None if retention.archive_url.is_some() => count,
+        None => 0.0,
+    };
     let member_bytes = log_count * record_bytes + id_count * MEMBER_OVERHEAD_BYTES;
     let replica_bytes = topology.replica_count as f64 * RESULT_BYTES
         + topology.replica_count.min(FULL_TRACE_COUNT) as f64 * TRACE_BYTES;

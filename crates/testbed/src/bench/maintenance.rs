@@ -1,9 +1,12 @@
 //! The commands that an operator schedules, which keep a long run's disks level.
 
+use std::borrow::Borrow;
 use std::path::Path;
 use std::process::Stdio;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use lanecast_protocol::CommitTime;
 use tokio::process::Command;
 
 use crate::load::clock::{RunClock, convert_from_seconds};
@@ -40,19 +43,41 @@ impl OperatorCommands<'_> {
                 .sleep_until(phases.start + convert_from_seconds(f64::from(day_index) * day_s))
                 .await;
             let horizon = format!("{}T00:00:00Z", IdDates::get_date(day_index - kept_day_count));
-            let outcome =
-                self.run_command(&["expire-ids".into(), "--before".into(), horizon]).await;
+            let outcome = self.run_command(&["expire-ids", "--before", &horizon]).await;
             violations.extend(outcome.err().map(|error| format!("{error:#}")));
         }
         violations
     }
 
-    async fn run_command(&self, arguments: &[String]) -> Result<()> {
+    /// Writes a checkpoint at each interval within `phases`, and prunes the archive up to an earlier one. Returns
+    /// a violation per failed command.
+    pub async fn prune_archive(&self, clock: RunClock, phases: &Window) -> Vec<String> {
+        let mut violations = Vec::new();
+        let Some(interval_s) = self.workload.prune_interval_s else { return violations };
+        let interval = convert_from_seconds(interval_s);
+        for time in phases.clone().step_by(interval as usize).skip(1) {
+            clock.sleep_until(time).await;
+            let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+            let before = unix_time.saturating_sub(Duration::from_secs_f64(interval_s / 2.0));
+            let before = CommitTime::from_unix_ms(before.as_millis() as u64);
+            let before = before.map(|time| time.to_string()).unwrap_or_default();
+            for arguments in
+                [&["archive", "checkpoint"][..], &["archive", "prune", "--before", &before]]
+            {
+                let outcome = self.run_command(arguments).await;
+                violations.extend(outcome.err().map(|error| format!("{error:#}")));
+            }
+        }
+        violations
+    }
+
+    async fn run_command(&self, arguments: &[impl Borrow<str>]) -> Result<()> {
         let mut command = Command::new(self.binary);
-        command.args(arguments).args(["--client", "operator", "--cluster"]).arg(self.config_path);
+        command.args(arguments.iter().map(Borrow::borrow)).arg("--cluster").arg(self.config_path);
+        command.env_remove("LANECAST_CLIENT");
         let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await;
         let output = output.with_context(|| format!("cannot run {}", self.binary.display()))?;
-        let (name, message) = (&arguments[0], String::from_utf8_lossy(&output.stderr));
+        let (name, message) = (arguments[..2].join(" "), String::from_utf8_lossy(&output.stderr));
         ensure!(
             output.status.success(),
             "`lanecast {name}` has {}: {}",

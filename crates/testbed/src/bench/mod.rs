@@ -210,9 +210,13 @@ async fn run_load(
         let events = events::run_events(workload, &cluster, &generator, clock, phases.clone());
         let (events, first_sample, last_sample) = tokio::try_join!(
             async {
-                let (mut events, violations, ()) =
-                    tokio::join!(events, commands.expire_ids(clock, &phases), sample_trend);
-                events.violations.extend(violations);
+                let (mut events, expiry_failures, prune_failures, ()) = tokio::join!(
+                    events,
+                    commands.expire_ids(clock, &phases),
+                    commands.prune_archive(clock, &phases),
+                    sample_trend
+                );
+                events.violations.extend([expiry_failures, prune_failures].concat());
                 Ok(events)
             },
             take_sample(phases.start),

@@ -28,6 +28,8 @@ pub struct Workload {
     pub traffic: Traffic,
     #[serde(default)]
     pub retention: RetentionConfig,
+    /// The interval at which the operator writes a checkpoint of the archive and prunes it.
+    pub prune_interval_s: Option<f64>,
     pub phases: Vec<Phase>,
     #[serde(default)]
     pub events: Vec<Event>,

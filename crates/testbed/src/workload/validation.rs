@@ -23,6 +23,11 @@ const TRANSACTION_BYTES_MIN: usize = 64;
 pub fn validate_workload(workload: &Workload) -> Result<()> {
     validate_topology(&workload.topology)?;
     workload.retention.validate()?;
+    if let Some(interval_s) = workload.prune_interval_s {
+        check_range("prune_interval_s", interval_s, 1.0..=DURATION_S_MAX)?;
+        let has_archive = workload.retention.archive_url.is_some();
+        ensure!(has_archive, "prune_interval_s requires retention.archive_url");
+    }
     validate_traffic(workload)?;
     validate_region_weights(workload)?;
     validate_phases(workload)?;

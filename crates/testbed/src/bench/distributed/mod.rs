@@ -142,8 +142,8 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
 
 fn validate_workload(workload: &Workload, config: &ClusterConfig) -> Result<()> {
     ensure!(
-        workload.traffic.id_dates.is_none(),
-        "traffic.id_dates requires a cluster that the benchmark starts itself"
+        workload.traffic.id_dates.is_none() && workload.prune_interval_s.is_none(),
+        "traffic.id_dates and prune_interval_s require a cluster that the benchmark starts itself"
     );
     ensure!(
         workload.events.is_empty(),
