@@ -15,10 +15,16 @@ def test_each_operation_is_posted_and_read_back(
     cluster: Path, operator: Client, bank: Client
 ) -> None:
     start = operator.fetch_head_position()
-    pounds, francs = Transfer(debit=1, credit=2, amount=7), Transfer(debit=4, credit=3, amount=9)
+    pounds, francs = (
+        Transfer(debit=501, credit=502, amount=7),
+        Transfer(debit=504, credit=503, amount=9),
+    )
     with Client(cluster, "bank-2") as payee:
         steps: list[tuple[Client, lc.Operation]] = [
-            (operator, lc.OpenAccounts(first=n, count=1, owner=o, overdraft_limit=99, currency=c))
+            (
+                operator,
+                lc.OpenAccounts(first=500 + n, count=1, owner=o, overdraft_limit=99, currency=c),
+            )
             for n, o, c in [
                 (0, 0, "GBP"),
                 (1, 1, "GBP"),
@@ -28,32 +34,32 @@ def test_each_operation_is_posted_and_read_back(
             ]
         ]
         steps += [
-            (bank, lc.Reserve(debit=1, credit=2, amount=50, hold=1, timeout_ms=10**6)),
-            (bank, lc.Reserve(debit=1, credit=2, amount=5, hold=2, timeout_ms=10**6)),
-            (bank, lc.Reserve(debit=1, credit=2, amount=6, hold=3, timeout_ms=10**6)),
-            (payee, lc.Post(debit=1, credit=2, amount=43, hold=1)),
-            (payee, lc.Void(debit=1, credit=2, hold=2)),
+            (bank, lc.Reserve(debit=501, credit=502, amount=50, hold=1, timeout_ms=10**6)),
+            (bank, lc.Reserve(debit=501, credit=502, amount=5, hold=2, timeout_ms=10**6)),
+            (bank, lc.Reserve(debit=501, credit=502, amount=6, hold=3, timeout_ms=10**6)),
+            (payee, lc.Post(debit=501, credit=502, amount=43, hold=1)),
+            (payee, lc.Void(debit=501, credit=502, hold=2)),
             (
                 bank,
                 lc.ReserveExchange(
-                    debit=1,
-                    credit=2,
+                    debit=501,
+                    credit=502,
                     amount=7,
                     hold=4,
                     timeout_ms=10**6,
-                    counter_account=3,
+                    counter_account=503,
                     counter_amount=9,
                 ),
             ),
             (
                 payee,
                 lc.ReserveExchange(
-                    debit=4,
-                    credit=3,
+                    debit=504,
+                    credit=503,
                     amount=9,
                     hold=4,
                     timeout_ms=10**6,
-                    counter_account=2,
+                    counter_account=502,
                     counter_amount=7,
                 ),
             ),
@@ -63,33 +69,35 @@ def test_each_operation_is_posted_and_read_back(
                 lc.InterestRun(
                     rate_ppb=10**8,
                     business_date=datetime.date(2026, 3, 31),
-                    funding_account=0,
+                    funding_account=500,
                     debit_rate_ppb=2 * 10**8,
                     currency="GBP",
                 ),
             ),
-            (operator, lc.FreezeAccount(account=2, frozen="debits")),
+            (operator, lc.FreezeAccount(account=502, frozen="debits")),
             (operator, lc.FreezeBank(owner=77, frozen="both")),
-            (operator, lc.MoveBalance(debit=2, credit=0, amount=55, reason="Décision 7")),
-            (operator, lc.CloseAccount(account=2)),
-            (bank, lc.Reserve(debit=3, credit=4, amount=1, hold=1, timeout_ms=1)),
+            (operator, lc.MoveBalance(debit=502, credit=500, amount=55, reason="Décision 7")),
+            (operator, lc.CloseAccount(account=502)),
+            (bank, lc.Reserve(debit=503, credit=504, amount=1, hold=1, timeout_ms=1)),
         ]
         for index, (client, operation) in enumerate(steps):
             assert client.submit(Posting(f"clearing-{index}", operation)).result == "posted"
         subscription = operator.subscribe(start)
-        expected = [operation for _, operation in steps] + [lc.Expire(debit=3, credit=4, hold=1)]
+        expected = [operation for _, operation in steps] + [
+            lc.Expire(debit=503, credit=504, hold=1)
+        ]
         posted = (row.operation for row in subscription if row.result == "posted")
         assert [next(posted) for _ in expected] == expected
 
-        [payer] = bank.fetch_balances([1])
+        [payer] = bank.fetch_balances([501])
         assert (payer.currency, payer.balance, payer.reserved, payer.available) == (
             "GBP",
             -60,
             6,
             -66,
         )
-        assert payee.fetch_balances([2])[0].status == "closed"
-        [page] = payee.iter_statement_pages(2)
+        assert payee.fetch_balances([502])[0].status == "closed"
+        [page] = payee.iter_statement_pages(502)
         rows = [
             (row.kind, row.amount, row.hold, row.hold_amount, row.frozen) for row in page.entries
         ]

@@ -2,12 +2,15 @@
 
 use std::time::{Duration, Instant};
 
+use lanecast_client::request_result_scrub;
 use lanecast_ledger::*;
-use lanecast_protocol::{HistoryPolicy, Position, ResultCode};
+use lanecast_protocol::{Endpoint, HistoryPolicy, Position, ResultCode, Role};
+use lanecast_transport::Connector;
 
-use crate::archive::build_retention;
+use crate::archive::{REPLICA_NAMES, build_retention};
 use crate::archive_restore::{archive_whole_order, start_stopped_nodes, wipe_all_nodes};
 use crate::doc_examples::{parse_examples, run_examples_on_cluster};
+use crate::statements::base_snapshot::damage_results_and_statements;
 use crate::support::*;
 
 const BANK_GUIDE: &str = include_str!("../../../../docs/bank-guide.md");
@@ -148,4 +151,33 @@ async fn holds_expire_once_on_an_idle_cluster_across_faults() {
     });
     assert_eq!(submit_and_name_results(&cluster, posts).await, ["posted", "hold_not_found"]);
     assert_eq!(read_account(&cluster, 20).await.balance, 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn results_of_holds_are_recomputed_under_the_initial_rule_version() {
+    let mut cluster = TestCluster::start().await;
+    // Their rejections fill a block of results.
+    let calls =
+        cluster.submit_postings((0..2500).map(|hold| build_reservation(hold, u32::MAX))).await;
+    let posted_count = calls.iter().filter(|call| call.result == Some(ResultCode::SUCCESS)).count();
+    assert_eq!(posted_count, 1000);
+    cluster.run_operation("snapshot").await;
+    let path = cluster.get_directory().get_node_data_path(REPLICA_NAMES[0]).join("replica/results");
+    let expected = std::fs::read(&path).unwrap();
+    damage_results_and_statements(&mut cluster, |_| 0..1);
+    let credentials = cluster.load_credentials(OPERATOR);
+    let connector = Connector::new(cluster.get_config().clone(), &credentials).unwrap();
+    wait_until("the results are repaired", async || {
+        let mut is_repaired = true;
+        for name in REPLICA_NAMES {
+            let endpoint = Endpoint { node: cluster.get_node_id(name), role: Role::Replica };
+            is_repaired &= request_result_scrub(&connector, endpoint, 1).await == Ok(0);
+        }
+        is_repaired
+    })
+    .await;
+    assert!(std::fs::read(&path).unwrap() == expected, "the results have changed");
+    assert!(
+        REPLICA_NAMES.iter().any(|name| cluster.read_log(name).contains("recomputing results"))
+    );
 }

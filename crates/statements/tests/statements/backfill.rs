@@ -1,5 +1,6 @@
 //! Which statements survive a restart, and how gaps are filled. The tests act as the replica.
 
+mod holds;
 mod partial_sources;
 mod read_back;
 

@@ -27,7 +27,7 @@ pub struct Order {
     pub entries: BTreeMap<AccountId, Vec<StatementEntry>>,
 }
 
-fn draw_operation(position: u64, random: &mut StdRng) -> (u32, Operation) {
+pub fn draw_operation(position: u64, random: &mut StdRng) -> (u32, Operation) {
     let owner = random.random_range(0..4);
     let mut draw_leg = || Leg {
         debit: AccountId(u64::from(owner) * 10 + random.random_range(0..10)),
@@ -89,15 +89,44 @@ fn list_changes(operation: Operation, before: &Ledger, after: &Ledger) -> Vec<(A
             .filter(|(old, new)| old.balance != new.balance)
             .map(|(old, new)| (old.account, Change::Interest { amount: new.balance - old.balance }))
             .collect(),
-        _ => unreachable!("`draw_operation` has no {operation:?}"),
+        Operation::Reserve { debit, credit, amount, hold, .. } => {
+            [(debit, -1, credit), (credit, 1, debit)]
+                .map(|(account, sign, counterparty)| {
+                    (
+                        account,
+                        Change::Reserved { hold_amount: sign * amount as i64, counterparty, hold },
+                    )
+                })
+                .into()
+        }
+        Operation::Post { debit, credit, amount, hold } => {
+            [(debit, -1, credit), (credit, 1, debit)]
+                .map(|(account, sign, counterparty)| {
+                    (
+                        account,
+                        Change::HoldPosted { amount: sign * amount as i64, counterparty, hold },
+                    )
+                })
+                .into()
+        }
+        _ => unreachable!("no test draws {operation:?}"),
     }
 }
 
 impl Order {
     pub fn generate(seed: u64, batch_count: usize) -> Order {
+        Order::generate_with(seed, batch_count, draw_operation)
+    }
+
+    pub fn generate_with(
+        seed: u64,
+        batch_count: usize,
+        mut draw_operation: impl FnMut(u64, &mut StdRng) -> (u32, Operation),
+    ) -> Order {
         let mut order =
             Order { batches: Vec::new(), results: Vec::new(), entries: BTreeMap::new() };
         let (mut random, mut ledger) = (StdRng::seed_from_u64(seed), Ledger::default());
+        ledger.set_rule_version(RuleVersion(2));
         for batch_index in 0..batch_count {
             let (time, mut batch) = (Order::get_time(batch_index), BatchBuilder::default());
             for offset in 0..BATCH_TRANSACTION_COUNT {
@@ -162,12 +191,16 @@ pub type Snapshot = (usize, Vec<u8>);
 
 impl TestReplica {
     pub fn open(disk: &MemoryDisk, options: StatementOptions) -> TestReplica {
-        let ledger = StatementLedger::open(
-            Arc::new(disk.clone()),
-            DIRECTORY.into(),
-            ClusterId([1; 16]),
-            options,
-        );
+        TestReplica::open_in_cluster(disk, options, ClusterId([1; 16]))
+    }
+
+    pub fn open_in_cluster(
+        disk: &MemoryDisk,
+        options: StatementOptions,
+        cluster_id: ClusterId,
+    ) -> TestReplica {
+        let ledger =
+            StatementLedger::open(Arc::new(disk.clone()), DIRECTORY.into(), cluster_id, options);
         TestReplica {
             disk: disk.clone(),
             ledger: ledger.unwrap(),
