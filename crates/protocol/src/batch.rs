@@ -69,6 +69,16 @@ pub(crate) fn prefetch_next_records(rest: &[u8]) {
     }
 }
 
+/// Prefetches the memory of the record after the next. A short copy would wait for each of its cache lines.
+#[inline]
+pub(crate) fn prefetch_spare_capacity(output: &Vec<u8>) {
+    if output.capacity() - output.len() >= 2 * PREFETCH_BYTES {
+        for offset in (0..PREFETCH_BYTES).step_by(CACHE_LINE_BYTES) {
+            prefetch_index(&output[..], output.len() + PREFETCH_BYTES + offset);
+        }
+    }
+}
+
 /// An immutable sequence of transactions. Cloning shares the bytes.
 #[derive(Clone, Default)]
 pub struct Batch {
@@ -192,6 +202,7 @@ impl BatchBuilder {
     pub fn push(&mut self, transaction: Transaction<'_>) {
         let record_bytes = transaction.get_record_bytes();
         self.bytes.reserve(record_bytes.max(std::mem::take(&mut self.previous_bytes)));
+        prefetch_spare_capacity(&self.bytes);
         write_record(transaction, &[], &mut self.bytes);
         self.count += 1;
     }

@@ -10,7 +10,7 @@ use bytes::{Buf, BufMut, Bytes};
 use crc_fast::{CrcAlgorithm, checksum, crc32_iscsi};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::batch::{prefetch_next_records, write_record};
+use crate::batch::{prefetch_next_records, prefetch_spare_capacity, write_record};
 use crate::limits::{BATCH_BYTES_MAX, RECORD_HEADER_BYTES};
 use crate::payload_split::build_operation_record;
 use crate::zstd_frame::{compress_frame, decompress_frame};
@@ -393,6 +393,7 @@ fn write_plain_columns(batch: &Batch, split: PayloadSplit) -> (Vec<u8>, [usize; 
     }
     let memos_start = bytes.len();
     for (_, memo) in &ids_and_memos {
+        prefetch_spare_capacity(&bytes);
         bytes.extend_from_slice(&(memo.len() as u16).to_le_bytes());
         bytes.extend_from_slice(memo);
     }
