@@ -2,7 +2,7 @@
 //!
 //! A call is sent at once if the pipeline is empty or was idle, or if its frame is large. Other
 //! calls share a frame that is sent at the cutoff of the cluster's round, which the gateway reports
-//! on request.
+//! on request. Each such flush plans the next one, so that the next call need not wake the driver.
 
 use std::time::Duration;
 
@@ -17,8 +17,9 @@ const ON_TIME_FRAME_COUNT: u64 = 8;
 #[derive(Debug)]
 pub(super) struct FlushTimer {
     linger: Duration,
+    round_duration: Duration,
     cutoff: RoundCutoff,
-    /// Set while calls wait for a flush.
+    /// Set while calls wait for a flush, or are expected to.
     flush_time: Option<Timestamp>,
     /// The planned time of the last flush, until a `CutoffProbe` has carried it.
     probe_time: Option<Timestamp>,
@@ -28,7 +29,14 @@ pub(super) struct FlushTimer {
 impl FlushTimer {
     pub fn new(linger: Duration, round_duration: Duration) -> FlushTimer {
         let cutoff = RoundCutoff::new(round_duration, ON_TIME_FRAME_COUNT);
-        FlushTimer { linger, cutoff, flush_time: None, probe_time: None, last_flush: Timestamp(0) }
+        FlushTimer {
+            linger,
+            round_duration,
+            cutoff,
+            flush_time: None,
+            probe_time: None,
+            last_flush: Timestamp(0),
+        }
     }
 
     pub fn get_flush_time(&self) -> Option<Timestamp> {
@@ -48,8 +56,17 @@ impl FlushTimer {
         self.probe_time = self.flush_time.take_if(|flush_time| *flush_time <= now);
         if self.probe_time.is_some() {
             self.last_flush = now;
+            let earliest_time = now + self.round_duration / 2;
+            self.flush_time = (self.cutoff.get_slack(earliest_time))
+                .map(|slack| earliest_time + slack)
+                .filter(|&flush_time| flush_time <= now + self.linger);
         }
         self.probe_time.is_some()
+    }
+
+    /// Drops the planned flush if it is due, or the next call may not wait for it. Requires that no call waits.
+    pub fn cancel_unused_flush(&mut self, now: Timestamp, may_wait: bool) {
+        self.flush_time.take_if(|flush_time| *flush_time <= now || !may_wait);
     }
 
     /// Returns the time of the last flush, if it was planned. A probe that states this time makes the

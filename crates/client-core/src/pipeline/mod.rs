@@ -172,7 +172,8 @@ impl PipelineCore {
         }
         let (was_open, was_large) = (self.calls.has_open_calls(), self.calls.has_large_frame());
         self.calls.start_call(tag, transaction);
-        Ok(!was_open || (!was_large && self.calls.has_large_frame()))
+        let is_planned = was_open || self.flush_timer.get_flush_time().is_some();
+        Ok(!is_planned || (!was_large && self.calls.has_large_frame()))
     }
 
     /// Returns the sequence number for `cancel_call` that `try_submit` gives to the next call. A call
@@ -351,7 +352,7 @@ impl PipelineCore {
     /// Returns when to call `handle_timeout`. Valid after `poll_actions`.
     pub fn get_next_timeout(&self) -> Option<Timestamp> {
         let timeouts = [
-            self.flush_timer.get_flush_time().filter(|_| self.calls.has_open_calls()),
+            self.flush_timer.get_flush_time(),
             self.stall_start.map(|start| start + self.progress_timeout),
             self.idle_probe_time,
             self.calls.get_next_timeout(),
@@ -411,6 +412,9 @@ impl PipelineCore {
                 self.send_calls(now, gateway, probe_time, actions);
             }
             self.refuse_held_calls(now, gateway);
+        }
+        if !self.calls.has_open_calls() {
+            self.flush_timer.cancel_unused_flush(now, self.calls.has_flushed_calls());
         }
         let has_calls = self.has_unfinished_calls();
         self.stall_start = (has_calls && active.is_some()).then(|| self.stall_start.unwrap_or(now));
