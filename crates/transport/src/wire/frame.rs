@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::{io, mem};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use crc_fast::{CrcAlgorithm, Digest, checksum};
+use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use lanecast_protocol::{Message, encode_message};
 
 use crate::ReadError;
@@ -29,7 +29,8 @@ pub(crate) struct FrameDecoder {
     frames: VecDeque<Bytes>,
     /// The complete frames that follow `frames`, each after its length.
     encoded_frames: BytesMut,
-    /// Has read the bytes of the incomplete frame, if checksums are enabled.
+    has_checksums: bool,
+    /// Has read the bytes of the incomplete frame, if that has any and checksums are enabled.
     digest: Option<Box<Digest>>,
     /// One element per complete frame.
     checksums: VecDeque<Option<u32>>,
@@ -49,14 +50,22 @@ impl FrameDecoder {
     pub fn new(frame_bytes_max: usize) -> FrameDecoder {
         let (frames, encoded_frames, digest, checksums) = Default::default();
         let state = DecoderState::FRAME_START;
-        FrameDecoder { frame_bytes_max, state, frames, encoded_frames, digest, checksums }
+        FrameDecoder {
+            frame_bytes_max,
+            state,
+            frames,
+            encoded_frames,
+            has_checksums: false,
+            digest,
+            checksums,
+        }
     }
 
     /// Makes `pop_frame` verify that a frame has not changed in memory since `push_bytes`.
     pub fn enable_checksums(&mut self) {
-        let digest = self.digest.insert(Box::new(Digest::new(CRC_ALGORITHM)));
+        self.has_checksums = true;
         if let DecoderState::Body { bytes, .. } = &self.state {
-            digest.update(bytes);
+            self.digest.insert(Box::new(Digest::new(CRC_ALGORITHM))).update(bytes);
         }
     }
 
@@ -82,14 +91,21 @@ impl FrameDecoder {
                 DecoderState::Body { bytes, frame_bytes } => {
                     let body;
                     (body, input) = input.split_at(input.len().min(*frame_bytes - bytes.len()));
-                    self.digest.iter_mut().for_each(|digest| digest.update(body));
+                    // A `Digest` has several hundred bytes, which a frame that arrives whole need not load.
+                    let mut checksum = None;
+                    if self.has_checksums && body.len() == *frame_bytes {
+                        (self.digest, checksum) = (None, Some(crc32_iscsi(body)));
+                    } else if self.has_checksums {
+                        let digest = || Box::new(Digest::new(CRC_ALGORITHM));
+                        self.digest.get_or_insert_with(digest).update(body);
+                    }
                     bytes.extend_from_slice(body);
                     if bytes.len() < *frame_bytes {
                         return Ok(());
                     }
-                    let checksum =
-                        self.digest.as_mut().map(|digest| digest.finalize_reset() as u32);
-                    self.checksums.push_back(checksum);
+                    let partial_checksum =
+                        self.digest.take().map(|digest| digest.finalize() as u32);
+                    self.checksums.push_back(checksum.or(partial_checksum));
                     if self.frames.len() < DECODED_FRAME_COUNT_MAX && self.encoded_frames.is_empty()
                     {
                         self.frames.push_back(mem::take(bytes).into());
@@ -114,7 +130,7 @@ impl FrameDecoder {
             self.frames.shrink_to(IDLE_FRAME_COUNT_MAX);
         }
         if let Some((frame, expected)) = frame.as_ref().zip(expected)
-            && checksum(CRC_ALGORITHM, frame) as u32 != expected
+            && crc32_iscsi(frame) != expected
         {
             let message =
                 "a received frame does not match its checksum; check this machine's memory";
