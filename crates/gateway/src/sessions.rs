@@ -66,7 +66,7 @@ pub struct Session {
     /// The client's wall clock at its last submission, if that agreed with the gateway's.
     pub unix_ms: Option<u64>,
     sent_at: Timestamp,
-    /// Whether its results wait for the next flush, because it has had its one frame of this round.
+    /// Whether its results wait for the next flush, with whose statuses they share a frame.
     is_deferring_results: bool,
 }
 
@@ -268,6 +268,8 @@ impl Sessions {
                 .map(|(&id, session)| (Reverse(session.answers.get_status_count()), id, session)),
         );
         sessions.sort_unstable_by_key(|&(status_count, id, _)| (status_count, id));
+        let has_many_sessions =
+            sessions.get(UNHELD_SESSION_COUNT).is_some_and(|(count, ..)| count.0 > 0);
         for (rank, (_, id, session)) in sessions.into_iter().enumerate() {
             let quota = self.quotas.get_quota(session.quota);
             quota.active_session_count -= usize::from(session.is_active);
@@ -289,7 +291,7 @@ impl Sessions {
             let is_due = session.answers.has_results()
                 || (has_credit_frame && is_waiting)
                 || (is_waiting && silence >= self.keepalive_delay + extra_delay);
-            let has_one_frame = rank >= UNHELD_SESSION_COUNT && session.answers.has_statuses();
+            let has_one_frame = has_many_sessions && rank >= UNHELD_SESSION_COUNT;
             let is_held = has_one_frame && may_hold && session.acknowledged_count > 0;
             session.is_deferring_results = has_one_frame && !may_hold;
             if is_due || (session.answers.has_statuses() && !is_held) {
