@@ -270,7 +270,6 @@ impl CredentialFiles {
                 .with_root_certificates(self.build_root_store()?)
                 .with_client_auth_cert(vec![self.der.clone()], self.private_key.clone_key())?;
         config.resumption = Resumption::disabled();
-        config.enable_secret_extraction = true;
         Ok(Arc::new(config))
     }
 
@@ -281,7 +280,6 @@ impl CredentialFiles {
                 .with_client_cert_verifier(self.build_verifier()?)
                 .with_single_cert(vec![self.der.clone()], self.private_key.clone_key())?;
         config.send_tls13_tickets = 0;
-        config.enable_secret_extraction = true;
         Ok(Arc::new(config))
     }
 }

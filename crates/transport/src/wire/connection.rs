@@ -17,9 +17,8 @@ use tokio::net::TcpStream;
 use tokio::time::Instant;
 
 use super::frame::{FrameDecoder, FrameQueue};
-use super::record_layer::compute_ciphertext_bytes_max;
 use super::socket::delay_acknowledgement;
-use super::tls::{PENDING_INPUT_BYTES_MAX, Progress, TlsSession};
+use super::tls::{PENDING_INPUT_BYTES_MAX, Progress, TlsSession, compute_ciphertext_bytes_max};
 use crate::bus::{RECEIVED_BYTES, SENT_BYTES};
 use crate::{Certificate, ConnectError, ReadError};
 
@@ -121,15 +120,16 @@ impl Connection {
     /// Completes the TLS handshake, and returns the peer's verified certificate. A client's
     /// last flight stays pending, to share a write with its first frame.
     pub async fn complete_handshake(&mut self) -> Result<Certificate, ConnectError> {
-        while self.tls.peer_certificate.is_none() {
+        while self.tls.get_state().is_handshaking() {
             if let Some(end) = self.input_end.take() {
                 return Err(end.err().unwrap_or(ReadError::Truncated).into());
             }
             self.flush_queue(&mut FrameQueue::default()).await?;
             poll_fn(|context| self.poll_fill(context)).await;
         }
-        let certificate = self.tls.peer_certificate.take().expect("the loop has ended");
-        Certificate::from_der(&certificate).map_err(ConnectError::InvalidPeerCertificate)
+        let chain = self.tls.get_state().peer_certificates().unwrap_or_default();
+        let certificate = chain.first().expect("both sides require a certificate");
+        Certificate::from_der(certificate).map_err(ConnectError::InvalidPeerCertificate)
     }
 
     /// Returns the next frame that has already been read, or the end of the input as `Ok(None)`

@@ -3,7 +3,6 @@
 mod connection;
 mod fork;
 mod frame;
-mod record_layer;
 mod resolver;
 mod socket;
 mod tls;

@@ -1,48 +1,31 @@
-//! A TLS session: rustls' unbuffered API for the handshake, and then a [`RecordLayer`]. It does no I/O.
+//! A TLS session on rustls' unbuffered API. It does no I/O.
 //!
 //! Records are decrypted in the caller's buffer and encrypted into the caller's buffer. The session
 //! stores only what could not be processed or written, so an idle one holds no buffer.
 
-#[cfg(test)]
-mod tests;
-
-use std::mem;
 use std::sync::Arc;
 
 use bytes::BytesMut;
 use rustls::client::UnbufferedClientConnection;
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::pki_types::ServerName;
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
 use rustls::{ClientConfig, CommonState, Error, ServerConfig};
 
-use super::record_layer::{KeySchedule, RecordLayer, read_record_length};
 use crate::ReadError;
 
 /// The limit on an incomplete record or handshake message, with the headers of its fragments.
 pub(super) const PENDING_INPUT_BYTES_MAX: usize = 64 << 10;
 
 pub(crate) struct TlsSession {
-    phase: Phase,
+    side: TlsSide,
     /// Received bytes that end within a record or handshake message. rustls holds offsets into
     /// them, so they must start the input of every call to it.
     pending_input: Vec<u8>,
     /// Records that must be written before any that are encrypted later.
     pub(super) pending_output: BytesMut,
-    /// Set when the handshake completes. Both sides require a certificate.
-    pub(super) peer_certificate: Option<CertificateDer<'static>>,
-}
-
-enum Phase {
-    Handshake(Handshake),
-    Traffic(RecordLayer),
-    Failed,
-}
-
-struct Handshake {
-    side: TlsSide,
-    /// The length of the complete records at the start of the input that rustls has read and not released.
-    retained_bytes: usize,
+    /// Whether rustls has returned an error, after which it must process nothing.
+    has_failed: bool,
 }
 
 enum TlsSide {
@@ -50,7 +33,24 @@ enum TlsSide {
     Server(Box<UnbufferedServerConnection>),
 }
 
-#[derive(Debug, PartialEq)]
+/// Evaluates `$body` with `$status` bound to the result of processing `$input`. The type of that
+/// result differs between the two sides.
+macro_rules! process_records {
+    ($side:expr, $input:expr, |$status:ident| $body:expr) => {
+        match $side {
+            TlsSide::Client(connection) => {
+                let $status = connection.process_tls_records($input);
+                $body
+            }
+            TlsSide::Server(connection) => {
+                let $status = connection.process_tls_records($input);
+                $body
+            }
+        }
+    };
+}
+
+#[derive(PartialEq)]
 pub(super) enum Progress {
     Advanced,
     NeedsInput,
@@ -58,7 +58,7 @@ pub(super) enum Progress {
 }
 
 impl TlsSession {
-    /// Creates a session whose pending output is the ClientHello. Requires `enable_secret_extraction`.
+    /// Creates a session whose pending output is the ClientHello.
     pub fn start_client(config: Arc<ClientConfig>, name: String) -> Result<TlsSession, ReadError> {
         let name = ServerName::try_from(name).expect("node server names are valid DNS names");
         let connection = UnbufferedClientConnection::new(config, name)?;
@@ -67,15 +67,20 @@ impl TlsSession {
         Ok(session)
     }
 
-    /// Requires `enable_secret_extraction`.
     pub fn start_server(config: Arc<ServerConfig>) -> Result<TlsSession, ReadError> {
         Ok(TlsSession::new(TlsSide::Server(Box::new(UnbufferedServerConnection::new(config)?))))
     }
 
     fn new(side: TlsSide) -> TlsSession {
-        let (pending_input, pending_output, peer_certificate) = Default::default();
-        let phase = Phase::Handshake(Handshake { side, retained_bytes: 0 });
-        TlsSession { phase, pending_input, pending_output, peer_certificate }
+        let (pending_input, pending_output) = Default::default();
+        TlsSession { side, pending_input, pending_output, has_failed: false }
+    }
+
+    pub(super) fn get_state(&self) -> &CommonState {
+        match &self.side {
+            TlsSide::Client(connection) => connection,
+            TlsSide::Server(connection) => connection,
+        }
     }
 
     pub(super) fn get_pending_input(&self) -> &[u8] {
@@ -86,164 +91,183 @@ impl TlsSession {
     /// application data to `on_plaintext`. After a TLS error, the pending output holds the alert.
     pub(super) fn decrypt_records(
         &mut self,
-        input: &mut [u8],
+        mut input: &mut [u8],
         mut on_plaintext: impl FnMut(&[u8]) -> Result<(), ReadError>,
     ) -> Result<Progress, ReadError> {
-        // A failure of `on_plaintext` leaves the session able to encrypt the error response.
+        // After `on_plaintext` fails, the records are still processed, so that the session remains
+        // able to encrypt the error response.
         let mut plaintext_result = Ok(());
-        let result = self.process_input(input, |plaintext| {
+        let mut deliver = |plaintext: &[u8]| {
             if plaintext_result.is_ok() {
                 plaintext_result = on_plaintext(plaintext);
             }
-        });
-        if let Err(error) = &result
-            && let Phase::Traffic(records) = mem::replace(&mut self.phase, Phase::Failed)
-        {
-            self.pending_output.extend_from_slice(&records.into_alert(error));
+        };
+        let mut result = Ok(Progress::Advanced);
+        while result == Ok(Progress::Advanced) {
+            let discard;
+            (discard, result) = self.advance_state(input, &mut deliver);
+            input = &mut input[discard..];
+        }
+        if result.is_ok() && input.len() > PENDING_INPUT_BYTES_MAX {
+            result = Err(Error::PeerSentOversizedRecord);
+        }
+        if result.is_ok() {
+            self.pending_input = input.to_vec();
+        } else {
+            self.has_failed = true;
+            while self.get_state().wants_write() && self.advance_state(input, &mut |_| {}).1.is_ok()
+            {
+            }
         }
         plaintext_result?;
         Ok(result?)
     }
 
-    fn process_input(
-        &mut self,
-        mut input: &mut [u8],
-        deliver: impl FnMut(&[u8]),
-    ) -> Result<Progress, Error> {
-        let mut progress = Progress::NeedsInput;
-        if let Phase::Handshake(handshake) = &mut self.phase {
-            (input, progress) = handshake.process_input(input, &mut self.pending_output)?;
-            if progress == Progress::Advanced {
-                self.start_traffic()?;
-            }
-        }
-        if let Phase::Traffic(records) = &mut self.phase {
-            let consumed_bytes = records.decrypt_records(input, deliver)?;
-            input = &mut input[consumed_bytes..];
-            progress = if records.is_closed { Progress::PeerClosed } else { Progress::NeedsInput };
-        }
-        if matches!(self.phase, Phase::Failed) {
-            return Err(Error::DecryptError);
-        }
-        if input.len() > PENDING_INPUT_BYTES_MAX {
-            return Err(Error::PeerSentOversizedRecord);
-        }
-        self.pending_input = input.to_vec();
-        Ok(progress)
-    }
-
-    /// Requires a completed handshake.
-    fn start_traffic(&mut self) -> Result<(), Error> {
-        let Phase::Handshake(handshake) = mem::replace(&mut self.phase, Phase::Failed) else {
-            return Err(Error::HandshakeNotComplete);
-        };
-        let chain = handshake.get_state().peer_certificates();
-        self.peer_certificate = chain.and_then(<[_]>::first).cloned();
-        let records = match handshake.side {
-            TlsSide::Client(connection) => {
-                let (secrets, schedule) = connection.dangerous_into_kernel_connection()?;
-                RecordLayer::new(secrets, KeySchedule::Client(Box::new(schedule)))
-            }
-            TlsSide::Server(connection) => {
-                let (secrets, schedule) = connection.dangerous_into_kernel_connection()?;
-                RecordLayer::new(secrets, KeySchedule::Server(Box::new(schedule)))
-            }
-        };
-        self.phase = Phase::Traffic(records?);
-        Ok(())
-    }
-
-    /// See [`RecordLayer::encrypt_records`]. Fails unless the session is established.
+    /// Encrypts `plaintext` into `output`, and returns the number of bytes written. Requires a
+    /// completed handshake and `output.len() >= compute_ciphertext_bytes_max(plaintext.len())`.
     pub(super) fn encrypt_records(
         &mut self,
         plaintext: &[u8],
         output: &mut [u8],
     ) -> Result<usize, Error> {
-        let Phase::Traffic(records) = &mut self.phase else { return Err(Error::EncryptError) };
-        let result = records.encrypt_records(plaintext, output);
-        if result.is_err() {
-            self.phase = Phase::Failed;
+        if self.has_failed {
+            return Err(Error::EncryptError);
         }
+        let result = process_records!(&mut self.side, &mut self.pending_input, |status| {
+            match (status.discard, status.state) {
+                (0, Ok(ConnectionState::WriteTraffic(mut traffic))) => (traffic)
+                    .encrypt(plaintext, output)
+                    .map_err(|error| Error::General(error.to_string())),
+                (_, state) => Err(state.err().unwrap_or(Error::EncryptError)),
+            }
+        });
+        self.has_failed = result.is_err();
         result
-    }
-}
-
-impl Handshake {
-    fn get_state(&self) -> &CommonState {
-        match &self.side {
-            TlsSide::Client(connection) => connection,
-            TlsSide::Server(connection) => connection,
-        }
-    }
-
-    /// Returns the input that is not consumed, and `Advanced` if the handshake has completed. rustls gets
-    /// one record at a time, so that it reads none beyond the handshake.
-    fn process_input<'a>(
-        &mut self,
-        mut input: &'a mut [u8],
-        output: &mut BytesMut,
-    ) -> Result<(&'a mut [u8], Progress), Error> {
-        loop {
-            let record_end = read_record_length(&input[self.retained_bytes..])
-                .map(|length| self.retained_bytes + length)
-                .filter(|&end| end <= input.len());
-            // rustls also checks the header of an incomplete record.
-            let mut end = record_end.unwrap_or(input.len());
-            self.retained_bytes = record_end.unwrap_or(self.retained_bytes);
-            let mut result = Ok(Progress::Advanced);
-            while result == Ok(Progress::Advanced) {
-                let discard;
-                (discard, result) = self.advance_state(&mut input[..end], output);
-                (input, end) = (&mut input[discard..], end - discard);
-                self.retained_bytes = self.retained_bytes.saturating_sub(discard);
-            }
-            // This moves the alert of an error to `output`.
-            while self.get_state().wants_write()
-                && self.advance_state(&mut input[..end], output).1.is_ok()
-            {}
-            let progress = result?;
-            if !self.get_state().is_handshaking() {
-                return Ok((input, Progress::Advanced));
-            }
-            if record_end.is_none() || progress == Progress::PeerClosed {
-                return Ok((input, progress));
-            }
-        }
     }
 
     /// Returns the number of bytes consumed from `input`, and the outcome.
     fn advance_state(
         &mut self,
         input: &mut [u8],
-        output: &mut BytesMut,
+        deliver: &mut impl FnMut(&[u8]),
     ) -> (usize, Result<Progress, Error>) {
-        match &mut self.side {
-            TlsSide::Client(client) => handle_status(client.process_tls_records(input), output),
-            TlsSide::Server(server) => handle_status(server.process_tls_records(input), output),
-        }
+        let output = &mut self.pending_output;
+        process_records!(&mut self.side, input, |status| handle_status(status, output, deliver))
     }
 }
 
+/// Returns an upper bound: 22 bytes per record of 16 KiB, and space for key updates.
+pub(super) const fn compute_ciphertext_bytes_max(plaintext_bytes: usize) -> usize {
+    plaintext_bytes + plaintext_bytes / 512 + 256
+}
+
 fn handle_status<Data>(
-    UnbufferedStatus { discard, state }: UnbufferedStatus<'_, '_, Data>,
+    UnbufferedStatus { mut discard, state }: UnbufferedStatus<'_, '_, Data>,
     output: &mut BytesMut,
+    deliver: &mut impl FnMut(&[u8]),
 ) -> (usize, Result<Progress, Error>) {
-    let result = state.map(|state| match state {
-        ConnectionState::EncodeTlsData(mut record) => {
-            let start = output.len();
-            while let Err(EncodeError::InsufficientSize(error)) =
-                record.encode(&mut output[start..])
-            {
-                output.resize(start + error.required_size, 0);
+    let result = state.and_then(|state| {
+        match state {
+            ConnectionState::ReadTraffic(mut traffic) => {
+                while let Some(record) = traffic.next_record().transpose()? {
+                    discard += record.discard;
+                    deliver(record.payload);
+                }
             }
-            Progress::Advanced
+            ConnectionState::EncodeTlsData(mut record) => {
+                let start = output.len();
+                while let Err(EncodeError::InsufficientSize(error)) =
+                    record.encode(&mut output[start..])
+                {
+                    output.resize(start + error.required_size, 0);
+                }
+            }
+            ConnectionState::TransmitTlsData(records) => records.done(),
+            ConnectionState::PeerClosed | ConnectionState::Closed => {
+                return Ok(Progress::PeerClosed);
+            }
+            _ => return Ok(Progress::NeedsInput),
         }
-        ConnectionState::TransmitTlsData(records) => {
-            records.done();
-            Progress::Advanced
-        }
-        ConnectionState::PeerClosed | ConnectionState::Closed => Progress::PeerClosed,
-        _ => Progress::NeedsInput,
+        Ok(Progress::Advanced)
     });
     (discard, result)
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::crypto::{CipherSuiteCommon, CryptoProvider, aws_lc_rs};
+    use rustls::pki_types::PrivatePkcs8KeyDer;
+    use rustls::version::TLS13;
+    use rustls::{RootCertStore, Tls13CipherSuite};
+
+    use super::*;
+
+    /// Returns a client and a server whose keys must be updated after `record_count` records.
+    fn start_sessions(record_count: u64) -> (TlsSession, TlsSession) {
+        let suite = aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256.tls13().unwrap();
+        let common = CipherSuiteCommon { confidentiality_limit: record_count, ..suite.common };
+        let suite: &Tls13CipherSuite = Box::leak(Box::new(Tls13CipherSuite { common, ..*suite }));
+        let cipher_suites = vec![suite.into()];
+        let provider = Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() });
+        let key = rcgen::generate_simple_self_signed(["server".to_owned()]).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(key.cert.der().clone()).unwrap();
+        let client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let private_key = PrivatePkcs8KeyDer::from(key.signing_key.serialize_der());
+        let server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(vec![key.cert.der().clone()], private_key.into())
+            .unwrap();
+        let client = TlsSession::start_client(client.into(), "server".to_owned()).unwrap();
+        (client, TlsSession::start_server(server.into()).unwrap())
+    }
+
+    /// Delivers the pending output and then `plaintext` in pieces. Returns what was decrypted.
+    fn transfer_bytes(
+        sender: &mut TlsSession,
+        receiver: &mut TlsSession,
+        plaintext: &[u8],
+    ) -> Vec<u8> {
+        let mut records = sender.pending_output.split().to_vec();
+        if !plaintext.is_empty() {
+            let mut buffer = vec![0; compute_ciphertext_bytes_max(plaintext.len())];
+            let length = sender.encrypt_records(plaintext, &mut buffer).unwrap();
+            records.extend(&buffer[..length]);
+        }
+        let mut received = Vec::new();
+        for piece in records.chunks(999) {
+            let mut input = [receiver.get_pending_input(), piece].concat();
+            let on_plaintext = |bytes: &[u8]| {
+                received.extend(bytes);
+                Ok(())
+            };
+            receiver.decrypt_records(&mut input, on_plaintext).unwrap();
+        }
+        received
+    }
+
+    #[test]
+    fn updates_keys_at_the_confidentiality_limit() {
+        let (mut client, mut server) = start_sessions(10);
+        for _ in 0..2 {
+            transfer_bytes(&mut client, &mut server, &[]);
+            transfer_bytes(&mut server, &mut client, &[]);
+        }
+        for index in 1..100 {
+            let plaintext = vec![index as u8; index * 500];
+            assert!(
+                transfer_bytes(&mut client, &mut server, &plaintext) == plaintext,
+                "index={index}"
+            );
+            if index > 50 {
+                assert_eq!(transfer_bytes(&mut server, &mut client, b"reply"), b"reply");
+            }
+        }
+    }
 }
