@@ -203,6 +203,10 @@ impl Admission {
         batch
     }
 
+    pub fn has_open_batch(&self) -> bool {
+        !self.open_batch.is_empty()
+    }
+
     /// Forgets the batches through `index`, which the ID index now holds.
     pub fn release_batches(&mut self, index: LogIndex) {
         while let Some(batch) = self.pending_batches.pop_front_if(|batch| batch.index <= index) {

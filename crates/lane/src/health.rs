@@ -30,8 +30,11 @@ pub const FORGETTING_INTERVAL: Duration = Duration::from_secs(120);
 pub const TRANSFER_LATENESS_FACTOR: u32 = 6;
 /// It also does for this long after it was deposed, to complete that failover.
 const TRANSFER_WINDOW: Duration = Duration::from_secs(1);
+/// The time constant of the mean lateness.
+const AVERAGING_TIME_S: f64 = 4.0;
 
 pub struct Health {
+    mean_lateness_s: f64,
     lateness: WindowedMax<(Duration, DegradationCause)>,
     /// In square seconds.
     excess_sum: f64,
@@ -49,6 +52,7 @@ pub struct Health {
 impl Health {
     pub fn new(now: Timestamp) -> Health {
         Health {
+            mean_lateness_s: 0.0,
             lateness: WindowedMax::default(),
             excess_sum: 0.0,
             updated_at: now,
@@ -85,6 +89,10 @@ impl Health {
         let large_samples = samples.iter().chain(&peak).filter(|sample| 2 * sample.0 >= lateness);
         let cause = large_samples.map(|sample| sample.1).max().unwrap_or_default();
         self.lateness.record_sample(now, (lateness, cause));
+        // With these limits, one pause adds about a millisecond.
+        let [sample_s, weight_s] =
+            [lateness, elapsed].map(|time| time.as_secs_f64().min(EXCESS_MAX_S));
+        self.mean_lateness_s += (sample_s - self.mean_lateness_s) * weight_s / AVERAGING_TIME_S;
 
         let excess_s = (lateness.as_secs_f64() - threshold.as_secs_f64()).min(EXCESS_MAX_S);
         // One pause is not enough: all nodes may have had it.
@@ -144,6 +152,10 @@ impl Health {
     /// Returns the highest lateness of about the last second.
     pub fn get_lateness(&self) -> Duration {
         self.lateness.get_max().0
+    }
+
+    pub fn get_mean_lateness(&self) -> Duration {
+        Duration::from_secs_f64(self.mean_lateness_s)
     }
 
     /// Returns the time since the last hold-off ended, unless one is running.

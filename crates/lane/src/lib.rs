@@ -30,6 +30,7 @@ mod lane;
 mod limits;
 mod link_monitor;
 mod liveness;
+mod lookahead;
 mod maintenance;
 mod order_lag;
 mod peer_monitor;

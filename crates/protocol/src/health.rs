@@ -24,6 +24,8 @@ pub struct HealthReport {
     pub interval_us: u32,
     /// The sender's highest lateness in about the last second.
     pub lateness_us: u32,
+    /// The sender's mean lateness in the last few seconds.
+    pub mean_lateness_us: u32,
     /// The recent share of the time for which the sender's tick was overdue.
     pub overdue_percent: u8,
     /// How long the oldest record of the sender's last completed sync waited.

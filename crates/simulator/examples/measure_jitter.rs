@@ -42,12 +42,12 @@ struct Arguments {
     #[arg(long, default_value_t = 0.25)]
     busy_ratio: f64,
     /// The longest pause of the worst such machine. Each runs for about twice as long as it pauses.
-    #[arg(long, default_value_t = 60)]
+    #[arg(long, default_value_t = 90)]
     busy_pause_ms: u64,
     /// The longest pause of any other machine, which has one about every 300 ms.
     #[arg(long, default_value_t = 8)]
     pause_ms: u64,
-    #[arg(long, default_value_t = 12)]
+    #[arg(long, default_value_t = 8)]
     duration_s: u64,
     #[arg(long, default_value_t = 4)]
     seed_count: u64,

@@ -15,18 +15,21 @@ struct Placement<'a> {
     nodes: Vec<&'a NodeConfig>,
     /// For each node, the index of the first node on its machine.
     machines: Vec<usize>,
+    /// For each node, the group from which it takes the followers of its lanes, if the group has enough.
+    groups: Vec<usize>,
     node_loads: Vec<Load>,
     machine_loads: Vec<Load>,
 }
 
 impl<'a> Placement<'a> {
-    fn new(nodes: Vec<&'a NodeConfig>) -> Placement<'a> {
+    fn new(nodes: Vec<&'a NodeConfig>, member_count: usize) -> Placement<'a> {
         let mut first_indexes = BTreeMap::new();
         let machines = (nodes.iter().enumerate())
             .map(|(index, node)| *first_indexes.entry(node.get_host()).or_insert(index))
             .collect();
         let loads = vec![Load::default(); nodes.len()];
-        Placement { nodes, machines, node_loads: loads.clone(), machine_loads: loads }
+        let groups = if member_count == 5 { assign_groups(&nodes) } else { vec![0; nodes.len()] };
+        Placement { nodes, machines, groups, node_loads: loads.clone(), machine_loads: loads }
     }
 
     /// Returns the index of the node that follows `members`. `regions` has the intended region of each
@@ -46,6 +49,9 @@ impl<'a> Placement<'a> {
                     self.nodes[index].region != region,
                     gets_majority(&self.nodes[index].region),
                     members.iter().filter(|&&member| self.machines[member] == machine).count(),
+                    members
+                        .first()
+                        .is_some_and(|&leader| self.groups[leader] != self.groups[index]),
                     is_leader.then(|| loads.map(|load| load.leadership_count)),
                     loads.map(|load| load.membership_count),
                 )
@@ -59,6 +65,21 @@ impl<'a> Placement<'a> {
     }
 }
 
+/// Returns the group of each node: two or three nodes of each region, or all unless at least three regions have equally many.
+///
+/// A node then exchanges entries with few others, and a successor's connections already carry a lane, so they
+/// need no TCP slow start.
+fn assign_groups(nodes: &[&NodeConfig]) -> Vec<usize> {
+    let mut counts = BTreeMap::<&String, usize>::new();
+    let ranks = Vec::from_iter(nodes.iter().map(|node| {
+        let count = counts.entry(&node.region).or_default();
+        std::mem::replace(count, *count + 1)
+    }));
+    let is_uniform = counts.len() >= 3 && counts.values().min() == counts.values().max();
+    let group_count = if is_uniform { (nodes.len() / counts.len() / 2).max(1) } else { 1 };
+    ranks.into_iter().map(|rank| rank % group_count).collect()
+}
+
 /// Assigns `lane_count` lanes of `member_count` members to the lane nodes of `config`, whose own
 /// `lanes` are ignored.
 ///
@@ -66,7 +87,8 @@ impl<'a> Placement<'a> {
 /// with the farthest as first successor: its followers' votes reach it soonest after it notices
 /// the failure itself. Five members are two in the home region, two in the nearest (one is the
 /// first successor) and one in the next. Within a region, a lane's members avoid each other's
-/// machines, and then the least loaded node on the least loaded machine is chosen.
+/// machines. Five members then stay in the leader's group. Last, the least loaded node on the least loaded
+/// machine is chosen.
 pub fn place_lanes(
     config: &ClusterConfig,
     lane_count: usize,
@@ -94,7 +116,7 @@ pub fn place_lanes(
     let mut regions: Vec<&String> = config.regions.iter().collect();
     regions.retain(|&region| nodes.iter().any(|node| node.region == *region));
 
-    let mut placement = Placement::new(nodes);
+    let mut placement = Placement::new(nodes, member_count);
     let mut lanes = Vec::with_capacity(lane_count);
     for &home_region in regions.iter().cycle().take(lane_count) {
         let mut by_distance = regions.clone();
@@ -116,34 +138,58 @@ pub fn place_lanes(
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use lanecast_protocol::NodeId;
 
     use super::*;
 
+    const REGIONS: [&str; 3] = ["east", "central", "west"];
+
+    fn build_config(node_counts: [usize; 3]) -> ClusterConfig {
+        let rtt_ms = [("east-central", 30.0), ("central-west", 50.0), ("east-west", 80.0)];
+        let node_regions =
+            REGIONS.iter().zip(node_counts).flat_map(|(region, count)| vec![region; count]);
+        let nodes = (0..).zip(node_regions).map(|(id, &region)| NodeConfig {
+            id: NodeId(id),
+            region: region.into(),
+            address: format!("host-{id}:1"),
+            roles: vec![Role::Lane],
+            ..Default::default()
+        });
+        ClusterConfig {
+            regions: REGIONS.map(String::from).into(),
+            rtt_ms: rtt_ms.map(|(pair, duration_ms)| (pair.to_owned(), duration_ms)).into(),
+            nodes: nodes.collect(),
+            ..Default::default()
+        }
+    }
+
+    #[test]
+    fn five_members_share_their_lanes_with_few_nodes_and_stay_balanced() {
+        for (region_node_count, peer_count_max) in [(4, 5), (6, 5), (11, 8)] {
+            let config = build_config([region_node_count; 3]);
+            let lanes = place_lanes(&config, 2 * config.nodes.len(), 5).unwrap();
+            for node in &config.nodes {
+                let own_lanes = lanes.iter().filter(|lane| lane.members.contains(&node.id));
+                let members = BTreeSet::from_iter(own_lanes.clone().flat_map(|lane| &lane.members));
+                assert!(members.len() <= peer_count_max + 1, "members={members:?}");
+                assert_eq!(own_lanes.clone().filter(|lane| lane.members[0] == node.id).count(), 2);
+                // Central has two members of each lane, and west two of a third of them.
+                let expected = [10, 12, 8][config.get_region_index(node.id)];
+                assert!(own_lanes.count().abs_diff(expected) <= 1, "node={}", node.id);
+            }
+        }
+    }
+
     #[test]
     fn no_region_gets_a_majority_of_five_members_if_the_fleet_allows_that() {
-        let regions = ["east", "central", "west"].map(String::from);
-        let rtt_ms = [("east-central", 30.0), ("central-west", 50.0), ("east-west", 80.0)];
         let fleets = (0..64).map(|code| [code % 4 + 1, code / 4 % 4 + 1, code / 16 + 1]);
         for counts in fleets.filter(|counts| counts.iter().filter(|&&count| count == 1).count() < 2)
         {
-            let node_regions =
-                regions.iter().zip(counts).flat_map(|(region, count)| vec![region; count]);
-            let nodes = (0..).zip(node_regions).map(|(id, region)| NodeConfig {
-                id: NodeId(id),
-                region: region.clone(),
-                address: format!("host-{id}:1"),
-                roles: vec![Role::Lane],
-                ..Default::default()
-            });
-            let config = ClusterConfig {
-                regions: regions.to_vec(),
-                rtt_ms: rtt_ms.map(|(pair, duration_ms)| (pair.to_owned(), duration_ms)).into(),
-                nodes: nodes.collect(),
-                ..Default::default()
-            };
+            let config = build_config(counts);
             for lane in place_lanes(&config, 12, 5).unwrap() {
-                for region in &regions {
+                for region in &config.regions {
                     let is_in_region =
                         |id: &&NodeId| config.nodes[usize::from(id.0)].region == *region;
                     assert!(

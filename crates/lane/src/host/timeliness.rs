@@ -139,6 +139,7 @@ impl LaneHost {
             clock_us: clock_sync.read_clock_us(now),
             interval_us: convert_to_us(ticks.get_interval()),
             lateness_us: convert_to_us(health.get_lateness()),
+            mean_lateness_us: convert_to_us(health.get_mean_lateness()),
             overdue_percent: health.stutter.get_overdue_percent(),
             sync_wait_us,
             is_degraded: health.is_degraded(),

@@ -15,13 +15,12 @@ use crate::compression::BatchCompressor;
 use crate::consensus::{Member, NewEntry};
 use crate::expiry::{LeaderExpiry, find_date_refusal, find_expiry_refusal};
 use crate::host_context::HostContext;
+use crate::lookahead::Lookahead;
 use crate::replication_monitor::{ReplicationMonitor, find_replaced_voter};
 
 /// A leader with no new batch positions still records an order point after this many rounds. That
 /// bounds what aggregators and members retain, and what a cold start recomputes.
 const ORDER_POINT_INTERVAL_ROUNDS: u64 = 200;
-/// A lookahead is not lowered for this long, because a voter with repeated stalls is on time between them.
-const LOOKAHEAD_HOLD_TIME: Duration = Duration::from_millis(100);
 /// In this time after an election, a leader can lose to a competing one without being slow.
 const COMPETING_ELECTION_TIME: Duration = Duration::from_millis(500);
 
@@ -33,9 +32,7 @@ pub(super) struct Leadership {
     order_point: OrderPoint,
     expiry: LeaderExpiry,
     pub replication: ReplicationMonitor,
-    /// How far ahead of the clock rounds are closed. Any value gives a correct order.
-    lookahead: Duration,
-    lookahead_expiry: Timestamp,
+    pub lookahead: Lookahead,
     pub elected_at: Timestamp,
     pub succession: Succession,
     /// Whether this member has ended the term itself.
@@ -134,8 +131,10 @@ impl Lane {
                 context.config.get_round_duration(),
                 last.id.index,
             ),
-            lookahead: Duration::ZERO,
-            lookahead_expiry: now,
+            lookahead: Lookahead::new(
+                context.config.get_round_duration(),
+                2 * context.peers.get_timeout_min(),
+            ),
             elected_at: now,
             succession: Succession::None,
             has_stepped_down: false,
@@ -154,24 +153,36 @@ impl Lane {
         ended_round: Round,
         context: &HostContext,
     ) {
-        let Some(Leadership { replication, lookahead, lookahead_expiry, .. }) =
-            &mut self.leadership
+        let Some(Leadership { replication, lookahead, admission, .. }) = &mut self.leadership
         else {
             return;
         };
-        if let Some(lag) = replication.compute_lookahead(&self.member, context)
-            && (lag >= *lookahead || now >= *lookahead_expiry)
-        {
-            (*lookahead, *lookahead_expiry) = (lag, now + LOOKAHEAD_HOLD_TIME);
+        if let Some(lag) = replication.compute_lookahead(&self.member, context) {
+            lookahead.record_lag(now, lag);
         }
-        let ahead = *lookahead + self.start_term_change(now, context).unwrap_or_default();
-        let round_us = context.config.get_round_duration().as_micros();
-        let round = Round(ended_round.0 + ((ahead.as_micros() + round_us / 2) / round_us) as u64);
+        let (lookahead, round_us) =
+            (lookahead.compute_duration(), context.config.get_round_duration().as_micros());
+        let find_round = |ahead: Duration| {
+            Round(ended_round.0 + ((ahead.as_micros() + round_us / 2) / round_us) as u64)
+        };
+        // A batch that has waited for a late tick must not wait for the lookahead too, so a skip closes the rest.
+        let batch_round = ended_round.max(Round(self.member.get_log().get_last().round.0 + 1));
+        if batch_round < find_round(lookahead) && admission.has_open_batch() {
+            self.close_round(batch_round, context);
+        }
+        let round =
+            find_round(lookahead + self.start_term_change(now, context).unwrap_or_default());
         if round > self.member.get_log().get_last().round {
             self.close_round(round, context);
         }
         self.member.send_heartbeats(&mut self.output);
         let leadership = self.leadership.as_mut().expect("this member leads");
+        if context.ticks.is_idle() {
+            leadership.lookahead.discard_jitter();
+        } else {
+            let last_index = self.member.get_log().get_last().id.index;
+            leadership.lookahead.record_tick(now, context.ticks.get_next_tick(), last_index);
+        }
         leadership.replication.update_records(context, &mut self.member, &mut self.output);
     }
 
@@ -180,7 +191,8 @@ impl Lane {
         head_round: Round,
         node_health: NodeHealth,
     ) -> MemberMeasurements {
-        let lookahead = self.leadership.as_ref().map(|leadership| leadership.lookahead);
+        let lookahead =
+            self.leadership.as_ref().map(|leadership| leadership.lookahead.compute_duration());
         MemberMeasurements {
             head_round,
             synced_round: self.get_synced_round(),

@@ -31,6 +31,9 @@ impl Lane {
                 queue_index: None,
             });
         });
+        if let Some(leadership) = &mut self.leadership {
+            leadership.lookahead.record_commit(now, self.member.get_log().get_commit_index());
+        }
         self.issue_id_commands(&mut effects.id_commands);
         self.member.evict_entries(if self.is_dormant() { 0 } else { limits.cache_bytes });
 

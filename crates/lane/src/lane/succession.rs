@@ -18,6 +18,8 @@ const TERM_DURATION_MIN: Duration = Duration::from_secs(2);
 /// A node gets its lanes back in this many steps, so that a relapse finds few of them there.
 const RETURN_STEP_COUNT: u32 = 8;
 const RETURN_STEP_MS: u32 = 250;
+/// Mean latenesses count as equal within `failure_timeout_ms` divided by this.
+const LATENESS_MARGIN_DIVISOR: u32 = 15;
 
 #[derive(Clone, Copy)]
 pub(super) enum TermChange {
@@ -93,6 +95,29 @@ impl Lane {
         {
             return Some(TermChange::Transfer(successor, ElectionCause::Degraded));
         }
+        // Within a region, any member leads as well as its lateness allows.
+        let is_local =
+            |node| context.get_region_index(node) == context.get_region_index(member.get_id().node);
+        let (own_lateness, margin) =
+            (context.health.get_mean_lateness(), peers.get_timeout_min() / LATENESS_MARGIN_DIVISOR);
+        let get_lateness = |node| {
+            Duration::from_micros(
+                peers.find_report(node).map_or(0, |report| report.mean_lateness_us.into()),
+            )
+        };
+        let is_steadier = |node| {
+            2 * (get_lateness(node) + margin) < own_lateness
+                && is_local(node)
+                && is_ready(node)
+                && can_lead(node)
+                && peers.find_healthy_ms(node).is_some()
+        };
+        if cause == ElectionCause::Return
+            && now >= leadership.elected_at + TERM_DURATION_MIN
+            && let Some(successor) = member.iter_peers().find(|&node| is_steadier(node))
+        {
+            return Some(TermChange::Transfer(successor, ElectionCause::Degraded));
+        }
         let home_region = context.get_region_index(members[0]);
         let rank_by_location =
             |node| (node != members[0], context.get_region_index(node) != home_region);
@@ -118,6 +143,7 @@ impl Lane {
                     member.get_lane().to_index() as u32 % RETURN_STEP_COUNT * RETURN_STEP_MS;
                 rank_by_location(node) < rank_by_location(member.get_id().node)
                     && is_ready(node)
+                    && (!is_local(node) || get_lateness(node) <= own_lateness + margin)
                     && now >= leadership.elected_at + TERM_DURATION_MIN
                     && peers.find_healthy_ms(node) >= Some(return_ms)
                     && replication.get_excess(node, context) <= peers.get_timeout()

@@ -6,7 +6,8 @@ use std::time::Duration;
 use lanecast_client_core::ClientOptions;
 use lanecast_protocol::{ClientId, LaneId, NodeId, Settings, Stage, StageHistogram};
 use lanecast_simulator::{
-    Call, CallId, ClientHandle, ClientSetup, Cluster, Host, NetworkFaults, Topology,
+    Call, CallId, ClientHandle, ClientSetup, Cluster, Host, NetworkFaults, NodeLimits, Stutter,
+    Topology,
 };
 
 use crate::support::*;
@@ -274,6 +275,20 @@ fn leader_that_slows_suddenly_gets_its_lane_back_only_when_it_is_fast() {
     bench.cluster.wait_until(TIMEOUT, "the lane returns", |cluster| {
         cluster.find_leader(LANE) == Some(leader)
     });
+}
+
+/// The stops are too short for a failover, and for an absent voter.
+#[test]
+fn node_with_recurring_short_stops_delays_only_its_lanes() {
+    for node in [1, 2, 3].map(NodeId) {
+        let mut bench = Bench::start(BUSY_INTERVAL);
+        let election_count = bench.cluster.count_elections();
+        let stutter = Some(Stutter { stop_ms: [19, 21], run_ms: [9, 11] });
+        bench.assert_isolation(node, 5.0, |bench| {
+            bench.cluster.set_node_limits(node, NodeLimits { stutter, ..NodeLimits::default() })
+        });
+        assert_eq!(bench.cluster.count_elections(), election_count);
+    }
 }
 
 #[test]

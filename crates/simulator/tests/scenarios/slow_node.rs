@@ -76,6 +76,22 @@ fn stuttering_node_gives_up_its_lanes() {
     assert_isolation(LaneId(0), build_stutter([20, 120], [40, 40]), &[DegradationCause::Cpu]);
 }
 
+#[test]
+fn leader_with_short_stops_gives_its_lane_to_a_member_of_its_region_until_they_end() {
+    let topology =
+        Topology { lane_count: 12, lane_node_count: 12, member_count: 5, ..Topology::default() };
+    let mut cluster = MeasuredRun::start(topology, 0, 1).cluster;
+    let (members, election_count) = (cluster.list_members(LANE), cluster.count_elections());
+    cluster.set_node_limits(members[0], build_stutter([19, 21], [9, 11]));
+    cluster.run_for(12 * SECOND);
+    assert_eq!(cluster.get_leader(LANE), members[2]);
+    assert_eq!(cluster.count_elections(), election_count + 1);
+    cluster.set_node_limits(members[0], NodeLimits::default());
+    cluster.wait_until(3 * TIMEOUT, "the lane returns", |cluster| {
+        cluster.find_leader(LANE) == Some(members[0])
+    });
+}
+
 /// Returns the nodes that the status names in each of 10 samples, while `nodes` stop for about 20 of every 30 ms.
 fn sample_short_stutter(cluster: &mut Cluster, nodes: &[NodeId]) -> [Vec<NodeId>; 10] {
     nodes.iter().for_each(|&node| cluster.set_node_limits(node, build_stutter([19, 21], [9, 11])));
