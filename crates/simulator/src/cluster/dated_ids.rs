@@ -13,8 +13,8 @@ const RECENT_CALL_COUNT: usize = 3;
 const POLICY_REQUEST_RATIO: f64 = 0.05;
 
 impl Cluster {
-    /// It has no account, so that no probe of a lane depends on its policy.
-    pub const DATED_BANK: ClientId = ClientId(20);
+    /// It has no account, so that no probe of a lane depends on its policy. No scenario adds this many banks.
+    pub const DATED_BANK: ClientId = ClientId(1001);
 
     /// Adds two clients of [`Cluster::DATED_BANK`], which the load then gives its policies.
     pub fn add_dated_bank(&mut self) {
