@@ -25,9 +25,9 @@ use lanecast_timing::ChunkFetcher;
 use self::read_ahead::ReadAhead;
 use crate::{Effects, IdCommand, TransferCommand};
 
-/// The chunks that a node has requested and not yet imported, over all of its lanes: 8 MiB, which is
-/// 280 MB/s at a round trip of 30 ms. Each lane may have at least one.
-const WINDOW_CHUNK_COUNT: usize = 16;
+/// The chunks that a node has requested and not yet imported, over all of its lanes: 16 MiB, which is
+/// 560 MB/s at a round trip of 30 ms. Each lane may have at least one.
+const WINDOW_CHUNK_COUNT: usize = 32;
 const REQUEST_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 /// The time between two checks whether the received records are indexed.
 const QUERY_INTERVAL: Duration = Duration::from_millis(50);

@@ -113,14 +113,13 @@ pub fn execute_id_commands<S: IdStore>(
                 continue;
             }
             IdCommand::Insert { lane, index, first_position, batch, policies } => {
-                let batch = batch.to_batch();
                 let mut records = Vec::with_capacity(batch.get_count() as usize);
-                let positions = (first_position.0..).map(Position);
-                for (transaction, position) in batch.iter().zip(positions) {
+                batch.visit_transactions(|transaction| {
+                    let position = Position(first_position.0 + records.len() as u64);
                     records.push(hasher.build_record(transaction, position, &policies));
-                }
+                });
                 store.insert_batch(lane, index, &records)?;
-                Completion::Inserted { lane, index, byte_count: batch.as_bytes().len() }
+                Completion::Inserted { lane, index, byte_count: batch.get_record_bytes() }
             }
             IdCommand::RecordGap { lane, last_index, end } => {
                 Completion::GapRecorded { lane, gaps: store.record_gap(lane, last_index, end) }
