@@ -79,6 +79,8 @@ define_rare_states! {
     IdRunsMerged,
     /// An ID index added runs to a disk filter.
     IdRunsSpilled,
+    /// An ID index loaded a part of a disk filter into its cache.
+    IdFilterCached,
     /// An ID index dropped the filter of a run because of its hours.
     IdRunRetired,
     /// An ID index dropped expired records.

@@ -298,6 +298,10 @@ impl DiskWorkers {
             new.covered_record_count > old.covered_record_count,
         );
         coverage.record_if(
+            RareState::IdFilterCached,
+            new.cached_filter_bytes > old.cached_filter_bytes,
+        );
+        coverage.record_if(
             RareState::IdRunRetired,
             new.retired_record_count > old.retired_record_count,
         );
