@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Arc, Mutex};
 
-use lanecast_ledger::{Ledger, StatementPage, StatementQuery};
+use lanecast_ledger::{Ledger, StatementBatchQuery, StatementPage, StatementQuery};
 use lanecast_protocol::*;
 use mock_cluster::{MockCluster, MockNode};
 use serde_json::{Value, json};
@@ -682,11 +682,8 @@ fn statements_of_one_command_end_at_one_position_while_the_order_grows() {
     let _replicas = [0, 1].map(|rank| {
         cluster.start_node(Role::Replica, rank, move |_, request| {
             let Request::EpochQuery { request, .. } = request else { panic!("{request:?}") };
-            let query = StatementQuery::decode(&request).unwrap().unwrap();
             order_end.0 += 1;
-            let (start, end) =
-                (query.from.unwrap(), query.to.map_or(order_end, |to| Position(to.0 + 1)));
-            let page = StatementPage {
+            let build_page = |start, end| StatementPage {
                 start,
                 end,
                 statement_end: end,
@@ -694,7 +691,19 @@ fn statements_of_one_command_end_at_one_position_while_the_order_grows() {
                 entries: Vec::new(),
                 epoch: Default::default(),
             };
-            vec![Response::Query { position: order_end, response: page.encode() }]
+            let response = match StatementBatchQuery::decode(&request).map(Result::unwrap) {
+                // Each answer has one account, so the order grows between any two accounts.
+                Some(query) => StatementBatchQuery::encode_pages(&[build_page(
+                    query.first_start,
+                    query.positions.end,
+                )]),
+                None => {
+                    let query = StatementQuery::decode(&request).unwrap().unwrap();
+                    let end = query.to.map_or(order_end, |to| Position(to.0 + 1));
+                    build_page(query.from.unwrap(), end).encode()
+                }
+            };
+            vec![Response::Query { position: order_end, response }]
         })
     });
     for (from, expected) in [("5", [5; 6]), ("4", [4, 5, 4, 5, 4, 5])] {
