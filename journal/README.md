@@ -58,6 +58,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Checkpoints, packing and trimming](log-retention.md)
 - [The archive](archive.md)
 - [Ledger: account layout, interest run and digest](ledger.md)
+- [Holds, currencies and controls](holds.md)
 - [Statements: an index of entries on selected replicas](statements.md)
 - [Tails for 900 banks](tail-index.md)
 - [Subscribers and exports share their reads](subscribers.md)
