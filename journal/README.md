@@ -37,6 +37,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 ## Transaction IDs
 
 - [The ID index: a specialized LSM tree in place of fjall](id-index.md)
+- [The ID filter cache, and the copy of IDs to a wiped node](id-filter-cache.md)
 - [The ID index never runs ahead of its own log](id-index-behind-the-log.md)
 - [Expiry of UUIDv7 IDs](id-expiry.md)
 - [IDs expire only by a client's policy](id-policies.md)
@@ -60,6 +61,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Ledger: account layout, interest run and digest](ledger.md)
 - [Holds, currencies and controls](holds.md)
 - [Statements: an index of entries on selected replicas](statements.md)
+- [Statements of many accounts in one query](statement-batches.md)
 - [Tails for 900 banks](tail-index.md)
 - [Subscribers and exports share their reads](subscribers.md)
 

@@ -196,6 +196,8 @@ of each user is its store's protocol and its messages, which differ. An ID copy 
 
 ## Open
 
-- Opening an index reads the filters that fit in memory before the node starts.
+[The filter cache](id-filter-cache.md) has since removed most of the reads.
+
+- Opening an index reads the runs' filters that fit in memory before the node starts.
 - The lookups of all lanes share one thread, so a group with reads delays the others by 2 to 3 ms at 45,000 reads/s.
 - The worker loads a merged run's filter in one step, which delays flushes once runs reach hundreds of millions of records.
