@@ -5,6 +5,7 @@
 //! That thread never waits for a helper to wake up. It decompresses every batch that it needs and
 //! that no helper has claimed.
 
+use std::collections::VecDeque;
 use std::num::NonZero;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
@@ -32,7 +33,6 @@ static HELPERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
 pub(super) struct LazyBatch {
     pub stored: StoredBatch,
     columns: ColumnSelection,
-    is_prefetched: AtomicBool,
     is_claimed: AtomicBool,
     plain: OnceLock<DecodedBatch>,
 }
@@ -47,8 +47,8 @@ pub(super) type ReadyBatch = OrderedBatch<Arc<LazyBatch>>;
 
 impl LazyBatch {
     pub fn new(stored: StoredBatch, columns: ColumnSelection) -> Arc<LazyBatch> {
-        let (is_prefetched, is_claimed, plain) = Default::default();
-        Arc::new(LazyBatch { stored, columns, is_prefetched, is_claimed, plain })
+        let (is_claimed, plain) = Default::default();
+        Arc::new(LazyBatch { stored, columns, is_claimed, plain })
     }
 
     fn decompress_if_unclaimed(&self) {
@@ -69,29 +69,69 @@ impl LazyBatch {
     }
 }
 
-/// Passes the first `PREFETCH_BYTES_MAX` of `batches` to the helpers.
-pub(super) fn prefetch_batches<'a>(batches: impl IntoIterator<Item = &'a ReadyBatch>) {
-    let (mut visited_bytes, mut work_bytes, mut work) = (0, 0, Vec::new());
-    for ReadyBatch { batch, .. } in batches {
-        if visited_bytes >= PREFETCH_BYTES_MAX {
-            break;
-        }
-        let decoded_bytes = batch.stored.count_decoded_bytes(batch.columns);
-        visited_bytes += decoded_bytes.max(batch.stored.as_bytes().len());
-        if decoded_bytes > 0 && !batch.is_prefetched.load(Ordering::Relaxed) {
-            work_bytes += decoded_bytes;
-            work.push(batch);
-        }
+/// The merged batches that wait for the consumer. It passes the first `PREFETCH_BYTES_MAX` to the helpers,
+/// and visits each batch once for that, however long a backlog is.
+#[derive(Default)]
+pub(super) struct ReadyQueue {
+    batches: VecDeque<ReadyBatch>,
+    /// For each of the first batches: the size that it counts against `PREFETCH_BYTES_MAX`, and that
+    /// decoding it writes.
+    visited_sizes: VecDeque<(usize, usize)>,
+    visited_bytes: usize,
+    /// The number of the first batches that the helpers were given.
+    prefetched_count: usize,
+    /// The size that decoding the other visited batches writes.
+    work_bytes: usize,
+}
+
+impl ReadyQueue {
+    pub fn get_first(&self) -> Option<&ReadyBatch> {
+        self.batches.front()
     }
-    if work_bytes >= PREFETCH_BYTES_MIN
-        && let Some(helpers) = &*HELPERS
-    {
-        work.iter().for_each(|batch| batch.is_prefetched.store(true, Ordering::Relaxed));
-        // The queue of a starved helper must not retain batches.
-        let work = Vec::from_iter(work.into_iter().map(Arc::downgrade));
-        helpers.spawn_broadcast(move |_| {
-            work.iter().filter_map(Weak::upgrade).for_each(|batch| batch.decompress_if_unclaimed());
-        });
+
+    pub fn push_batch(&mut self, batch: ReadyBatch) {
+        self.batches.push_back(batch);
+    }
+
+    pub fn pop_first_if(
+        &mut self,
+        is_taken: impl FnOnce(&ReadyBatch) -> bool,
+    ) -> Option<ReadyBatch> {
+        let first = self.batches.pop_front_if(|first| is_taken(first))?;
+        let (counted_bytes, decoded_bytes) = self.visited_sizes.pop_front().unwrap_or_default();
+        self.visited_bytes -= counted_bytes;
+        match self.prefetched_count {
+            0 => self.work_bytes -= decoded_bytes,
+            _ => self.prefetched_count -= 1,
+        }
+        Some(first)
+    }
+
+    pub fn prefetch_batches(&mut self) {
+        while self.visited_bytes < PREFETCH_BYTES_MAX
+            && let Some(ReadyBatch { batch, .. }) = self.batches.get(self.visited_sizes.len())
+        {
+            let decoded_bytes = batch.stored.count_decoded_bytes(batch.columns);
+            let counted_bytes = decoded_bytes.max(batch.stored.as_bytes().len());
+            self.visited_sizes.push_back((counted_bytes, decoded_bytes));
+            self.visited_bytes += counted_bytes;
+            self.work_bytes += decoded_bytes;
+        }
+        if self.work_bytes >= PREFETCH_BYTES_MIN
+            && let Some(helpers) = &*HELPERS
+        {
+            let indexes = self.prefetched_count..self.visited_sizes.len();
+            (self.prefetched_count, self.work_bytes) = (indexes.end, 0);
+            let indexes = indexes.filter(|&index| self.visited_sizes[index].1 > 0);
+            // The queue of a starved helper must not retain batches.
+            let work =
+                Vec::from_iter(indexes.map(|index| Arc::downgrade(&self.batches[index].batch)));
+            helpers.spawn_broadcast(move |_| {
+                work.iter()
+                    .filter_map(Weak::upgrade)
+                    .for_each(|batch| batch.decompress_if_unclaimed());
+            });
+        }
     }
 }
 
@@ -148,7 +188,9 @@ mod tests {
     fn batches_keep_their_order_with_and_without_helpers() {
         for batch_count in [3, 250] {
             let (originals, ready) = build_batches(batch_count);
-            prefetch_batches(&ready);
+            let mut queue = ReadyQueue { batches: ready.into(), ..ReadyQueue::default() };
+            queue.prefetch_batches();
+            let ready = std::iter::from_fn(|| queue.pop_first_if(|_| true)).collect();
             let actual =
                 decompress_batches(ready).map(|ordered| (ordered.first_position.0, ordered.batch));
             assert!(actual.eq((0..).zip(originals)));
@@ -173,9 +215,16 @@ mod tests {
     #[test]
     fn repeated_calls_prefetch_no_more_than_the_limit() {
         let (_, ready) = build_batches(250);
-        (0..3).for_each(|_| prefetch_batches(&ready));
-        let is_prefetched = |ready: &ReadyBatch| ready.batch.is_prefetched.load(Ordering::Relaxed);
-        let expected = HELPERS.as_ref().map(|_| PREFETCH_BYTES_MAX / PAYLOAD_BYTES);
-        assert_eq!(ready.iter().rposition(is_prefetched), expected);
+        let mut queue = ReadyQueue { batches: ready.into(), ..ReadyQueue::default() };
+        let expected = HELPERS.as_ref().map_or(0, |_| PREFETCH_BYTES_MAX / PAYLOAD_BYTES + 1);
+        for _ in 0..3 {
+            (0..3).for_each(|_| queue.prefetch_batches());
+            assert_eq!(queue.prefetched_count, expected);
+            (0..50).for_each(|_| drop(queue.pop_first_if(|_| true)));
+        }
+        while queue.pop_first_if(|_| true).is_some() {
+            queue.prefetch_batches();
+        }
+        assert_eq!([queue.visited_bytes, queue.prefetched_count, queue.work_bytes], [0; 3]);
     }
 }

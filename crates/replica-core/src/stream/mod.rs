@@ -27,7 +27,7 @@ use lanecast_protocol::{
     StoredBatch, Summary, Timestamp,
 };
 
-use decompression::{LazyBatch, ReadyBatch, decompress_batches, prefetch_batches};
+use decompression::{LazyBatch, ReadyQueue, decompress_batches};
 pub(crate) use feed_set::{FeedSet, StreamKind, StreamOptions};
 pub(crate) use lane_buffer::EntrySink;
 use lane_buffer::LaneBuffer;
@@ -113,7 +113,7 @@ pub(crate) struct OrderedStream {
     trims: BTreeMap<LaneId, TrimReports>,
     merger: BatchMerger,
     /// The batches after `consumed` and through the merger's order point.
-    ready: VecDeque<ReadyBatch>,
+    ready: ReadyQueue,
     consumed: OrderPoint,
     agreement: agreement::AgreementCheck,
 }
@@ -137,7 +137,7 @@ impl OrderedStream {
             decoded_columns,
             trims: BTreeMap::new(),
             merger: Merger::new(config.lanes.len(), start.order_point),
-            ready: VecDeque::new(),
+            ready: ReadyQueue::default(),
             consumed: start.order_point,
             agreement: Default::default(),
         }
@@ -165,7 +165,7 @@ impl OrderedStream {
 
     /// Returns whether the last `take_rounds` left merged batches behind.
     pub fn has_ready_batches(&self) -> bool {
-        !self.ready.is_empty()
+        self.ready.get_first().is_some()
     }
 
     pub fn handle_feed(&mut self, source: Endpoint, feed: FeedEntries) {
@@ -191,7 +191,7 @@ impl OrderedStream {
         let last_round = last_round.unwrap_or(Round(u64::MAX));
         self.merger.merge_complete_rounds(|MergedBatch { lane, round, position, batch }| {
             let (entry_hash, time, batch) = batch;
-            self.ready.push_back(OrderedBatch {
+            self.ready.push_batch(OrderedBatch {
                 round,
                 first_position: position,
                 entry_hash,
@@ -204,9 +204,10 @@ impl OrderedStream {
         });
         self.agreement.compare_merge(self.merger.get_order_point());
 
+        self.ready.prefetch_batches();
         let (mut taken_bytes, mut round) = (0, self.consumed.round);
         let mut taken = Vec::new();
-        while let Some(ordered) = self.ready.pop_front_if(|next| {
+        while let Some(ordered) = self.ready.pop_first_if(|next| {
             next.round <= last_round && (taken_bytes < bytes_max || next.round == round)
         }) {
             taken_bytes += ordered.batch.stored.get_record_bytes();
@@ -217,11 +218,8 @@ impl OrderedStream {
             let time = batches.iter().filter_map(|ordered| ordered.time).max();
             batches.iter_mut().for_each(|ordered| ordered.time = time);
         }
-        if !taken.is_empty() {
-            prefetch_batches(taken.iter().chain(&self.ready));
-            output.extend(decompress_batches(taken));
-        }
-        let end = self.ready.front().map_or(self.merger.get_order_point(), |next| OrderPoint {
+        output.extend(decompress_batches(taken));
+        let end = self.ready.get_first().map_or(self.merger.get_order_point(), |next| OrderPoint {
             round: Round(next.round.0 - 1),
             position: next.first_position,
         });
