@@ -72,6 +72,7 @@ impl<S: StateMachine> Replica<S> {
         outbox: &mut Outbox,
     ) -> io::Result<bool> {
         let applied_round = self.get_applied_order_point().round;
+        let is_lagging = !self.measure_lag().is_current();
         let Replica { stream, state, comparator, confirmer, tails, archiver, head, .. } = self;
         let mut has_work = false;
         if let Some(archiver) = archiver {
@@ -84,6 +85,7 @@ impl<S: StateMachine> Replica<S> {
             released: confirmer.get_released_position(),
             head: head.unwrap_or_default().position,
             has_apply_backlog: stream.has_ready_batches(),
+            is_lagging,
             archive: archiver.as_mut().map(|archiver| &mut archiver.link),
             get_queued_bytes: &|session| host.get_queued_bytes(session),
         };

@@ -55,6 +55,9 @@ const HISTORY_CREDIT_BYTES: usize = 16 << 20;
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for a tail that waits for a block of the archive, or for its turn to have a scan.
 const HISTORY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A replica that is behind the head ends a live tail of a shard once that is this old, since it delays the
+/// client's other shards too. If all replicas lag, the tail still advances between its moves.
+const LAGGING_SHARD_TIMEOUT: Duration = STALL_TIMEOUT.saturating_mul(2);
 /// A session whose client reads nothing for this long is closed. Its client resumes on a new one.
 const UNREAD_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -67,6 +70,8 @@ pub(crate) struct TailContext<'a, S> {
     /// The end of the order, as far as the replica knows.
     pub head: Position,
     pub has_apply_backlog: bool,
+    /// Whether the replica is over a second behind `head`.
+    pub is_lagging: bool,
     pub archive: Option<&'a mut ArchiveLink>,
     pub get_queued_bytes: &'a dyn Fn(SessionId) -> usize,
 }
@@ -245,6 +250,7 @@ impl TailSet {
         let TailContext { state, applied_round, released, head, archive, get_queued_bytes, .. } =
             context;
         self.frame_pacer.has_apply_backlog = context.has_apply_backlog;
+        let is_lagging = context.is_lagging;
         state.recent.resize_window(now, applied_round, now < self.subscribed_until);
         let (recent_start, applied) = (state.get_recent_start(), state.get_position());
         self.live_chunks.evict_chunks(recent_start);
@@ -261,6 +267,14 @@ impl TailSet {
                 history_tails.push(tail);
             } else {
                 counts.live_banks += is_reading_bank;
+                if is_lagging
+                    && tail.shard.is_some()
+                    && now >= tail.opened_at + LAGGING_SHARD_TIMEOUT
+                {
+                    let message =
+                        format!("the replica lags at position={applied}, below head={head}");
+                    tail.failure.get_or_insert((ErrorKind::Unavailable, message));
+                }
                 // A tail between `applied` and `head` would be served sooner by another replica.
                 if has_new_round && (position == applied || position >= head) {
                     tail.record_progress(now, None);

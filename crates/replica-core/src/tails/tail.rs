@@ -41,6 +41,7 @@ pub(super) struct Tail {
     pub client_id: ClientId,
     /// The lanes that it reads, unless it reads all.
     pub shard: Option<TailShard>,
+    pub opened_at: Timestamp,
     position: Position,
     /// The latest known point in the lanes' logs at or before `position`. A new scan starts there,
     /// so a tail that loses its scan loses no work.
@@ -70,6 +71,7 @@ impl Tail {
         Tail {
             client_id,
             shard,
+            opened_at: now,
             position: from,
             cursor: None,
             progress_at: now,

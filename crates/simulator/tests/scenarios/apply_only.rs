@@ -6,7 +6,7 @@ use lanecast_protocol::{
     BatchFormat, ClientId, ColumnSelection, Endpoint, EntryId, ErrorKind, FeedCursor, FeedPriority,
     LogIndex, NodeId, NodeMessage, Position, RelayMessage, ReplicaMessage, Role,
 };
-use lanecast_simulator::{Cluster, Envelope, Load, Topology};
+use lanecast_simulator::{Cluster, Envelope, Load, NodeLimits, Topology};
 
 use crate::support::*;
 
@@ -199,4 +199,30 @@ fn replica_of_a_shard_refuses_other_tails() {
         cluster.run_for(SECOND / 10);
         assert_eq!(cluster.get_tail(tail).error, Some(expected), "shard={shard:?}");
     }
+}
+
+#[test]
+fn lagging_replica_ends_the_old_tails_of_its_shard_and_serves_new_ones() {
+    let mut cluster = start_sharded_cluster();
+    let sources = cluster.list_shard_replicas();
+    let open_tail = |cluster: &mut Cluster, (replica, shard)| {
+        let from = cluster.get_applied_position(replica);
+        (cluster.open_shard_tail((replica, Some(shard)), ClientId::OPERATOR, from), from)
+    };
+    let [(slow_tail, _), (peer_tail, _)] =
+        [0, 4].map(|index| open_tail(&mut cluster, sources[index]));
+    cluster.run_for(SECOND);
+    // The replica receives about 600 KB/s.
+    let limits = NodeLimits { cpu_bytes_per_s: Some(350_000), ..NodeLimits::default() };
+    cluster.set_node_limits(sources[0].0, limits);
+    cluster.run_for(6 * SECOND);
+    assert_eq!(cluster.get_tail(slow_tail).error, Some(ErrorKind::Unavailable));
+    let peer_tail = cluster.get_tail(peer_tail);
+    assert!(
+        peer_tail.error.is_none() && peer_tail.position.0 + 200 > cluster.get_order().len() as u64
+    );
+    let (new_tail, from) = open_tail(&mut cluster, sources[0]);
+    cluster.run_for(3 * SECOND);
+    let new_tail = cluster.get_tail(new_tail);
+    assert!(new_tail.error.is_none() && new_tail.position > from, "{new_tail:?}");
 }
