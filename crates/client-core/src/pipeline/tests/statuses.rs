@@ -230,6 +230,28 @@ fn calls_leave_at_the_cutoff_of_each_round() {
 }
 
 #[test]
+fn call_after_a_planned_flush_needs_no_poll_while_the_next_flush_is_planned() {
+    // The next flush is at 11 ms. It is dropped once it has passed, or all calls have finished.
+    for (delay_ms, finished_count, expected_due, expected_ms) in
+        [(4, 0, false, 11), (4, 2, true, 5), (11, 0, true, 19)]
+    {
+        let mut harness = Harness::connect(EAST_GATEWAYS, ClientOptions::default());
+        harness.core.handle_response(harness.now, FIRST, Response::Cutoff(Timestamp(3000)));
+        for (tag, delay_ms) in [(0, 1), (1, delay_ms)] {
+            harness.submit_call(tag);
+            harness.advance_time(delay_ms);
+        }
+        (0..finished_count).for_each(|attempt_index| harness.finish_attempt(attempt_index));
+        assert_eq!(harness.core.try_submit(2, b"id", b""), Ok(expected_due));
+        if expected_due {
+            harness.execute_actions();
+        }
+        harness.advance_time(8);
+        assert_eq!(harness.get_routes(), [0, 3, expected_ms].map(|time_ms| (time_ms, FIRST)));
+    }
+}
+
+#[test]
 fn large_frame_does_not_wait_for_the_cutoff() {
     let mut harness = Harness::connect(EAST_GATEWAYS, ClientOptions::default());
     harness.submit_call(0);
