@@ -12,16 +12,19 @@ use generator::{CLIENT_COUNT, Generator};
 use lanecast_client::Tail;
 use lanecast_ledger::{AccountId, HoldId, Operation, StatementQuery, get_result_name};
 use lanecast_postings::{Record, Value};
-use lanecast_protocol::Position;
+use lanecast_protocol::{HistoryPolicy, Position};
+use lanecast_testbed::workload::Topology;
 use specification::Model;
 
+use crate::archive::build_retention;
+use crate::archive_restore::{archive_whole_order, start_stopped_nodes, wipe_all_nodes};
 use crate::support::*;
 
 const ROUND_COUNT: usize = 24;
 const OPERATIONS_PER_ROUND: usize = 400;
 /// Holds expire within a few rounds, so that posts, voids and the cluster's expiries race.
 const TIMEOUT_MS_MAX: u32 = 600;
-/// The first replica submits the expiries, and has statements.
+/// The first replica submits the expiries.
 const FAULTY_NODES: [&str; 2] = ["replica-east-1", "lane-east-1"];
 
 /// The model's state after the order that `tail` has read, and what each client should see of it.
@@ -90,9 +93,8 @@ impl Replay {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn results_tails_and_statements_agree_with_the_model_across_kills() {
-    let mut cluster = TestCluster::start_without_accounts(|_| {}).await;
+/// Returns once no hold is open. `command` runs while some are.
+async fn run_operations(cluster: &mut TestCluster, command: &str) -> Replay {
     cluster.wait_until_ready().await.unwrap();
     let mut replay = Replay {
         tail: cluster.open_reader(OPERATOR).tail(Position(0)),
@@ -116,10 +118,10 @@ async fn results_tails_and_statements_agree_with_the_model_across_kills() {
             _ => {}
         }
         let calls = cluster.submit_postings(postings).await;
-        if round == 2 {
-            run_command(&mut cluster.build_command("snapshot"), 0).await;
+        if round % 12 == 10 {
+            run_command(&mut cluster.build_command(command), 0).await;
         }
-        replay.read_to_head(&cluster).await;
+        replay.read_to_head(cluster).await;
         assert_all_acknowledged(&calls);
         for call in calls {
             let (posting, name) = &replay.results[call.status.get_position().unwrap().0 as usize];
@@ -139,13 +141,44 @@ async fn results_tails_and_statements_agree_with_the_model_across_kills() {
     }));
     cluster.submit_postings(voids).await;
     wait_until("the cluster has expired its holds", async || {
-        replay.read_to_head(&cluster).await;
+        replay.read_to_head(cluster).await;
         replay.model.holds.is_empty()
     })
     .await;
-    replay.compare_reads(&cluster).await;
+    replay.compare_reads(cluster).await;
     cluster.wait_until_replicas_agree(replay.tail.get_next_position()).await;
 
     let kinds = BTreeSet::from_iter(replay.statements.values().flatten().map(|entry| entry.1));
     assert!(kinds.is_superset(&["hold_posted", "voided", "expired"].into()), "{kinds:?}");
+    replay
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn results_tails_and_statements_agree_with_the_model_across_kills() {
+    run_operations(&mut TestCluster::start_without_accounts(|_| {}).await, "snapshot").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn apply_only_replicas_and_a_restored_checkpoint_agree_with_the_model() {
+    let mut cluster = TestCluster::start_without_accounts(|options| {
+        options.retention = build_retention(HistoryPolicy::Archive, "archive");
+        options.topology = Some(Topology {
+            regions: vec!["east".to_owned()],
+            lane_count: 4,
+            replica_count: 8,
+            full_replica_count: Some(2),
+            tail_shard_count: Some(2),
+            ..Topology::build_small()
+        });
+    })
+    .await;
+    let replay = run_operations(&mut cluster, "archive checkpoint").await;
+    archive_whole_order(&cluster).await;
+    for command in ["verify", "verify --from-checkpoint"] {
+        cluster.run_operation(command).await;
+    }
+    wipe_all_nodes(&mut cluster);
+    cluster.run_operation("restore --from-archive --new-epoch").await;
+    start_stopped_nodes(&mut cluster).await;
+    replay.compare_reads(&cluster).await;
 }

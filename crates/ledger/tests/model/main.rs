@@ -130,8 +130,23 @@ impl Comparison<'_> {
         }
     }
 
+    /// Makes the model's accounts span two blocks. No operation names these, so the model omits them.
+    fn open_unused_accounts(&mut self) {
+        let count: u32 = 4096 - self.generator.random.random_range(1..20);
+        let fields =
+            [&[1][..], &0x5555_5555_5555_0000u64.to_le_bytes(), &count.to_le_bytes(), &[0; 12]];
+        let (submission, mut results) = ((OPERATOR, fields.concat()), Vec::new());
+        let batch: Batch = [build_transaction(&submission)].into_iter().collect();
+        self.ledger.apply_batch(Position(self.position), &batch, &mut results);
+        assert_eq!(results, [ResultCode::SUCCESS]);
+        self.position += 1;
+    }
+
     fn run_operations(&mut self) {
         let activation_position = self.seed % 2 * self.generator.random.random_range(0..400);
+        if self.seed.is_multiple_of(5) {
+            self.open_unused_accounts();
+        }
         while self.position < OPERATIONS_PER_SEED {
             if self.position >= activation_position && !self.model.has_version_2 {
                 self.model.has_version_2 = true;
