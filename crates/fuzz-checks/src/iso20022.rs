@@ -11,13 +11,12 @@ use lanecast_protocol::Refusal;
 const PAYMENTS: &[u8] = include_bytes!("../../../examples/iso20022/payments.xml");
 const ACCOUNTS: &[u8] = include_bytes!("../../../examples/iso20022/accounts.csv");
 
-/// An input is an account map, or else a message. A valid message has distinct IDs and valid
+/// An input with `<` is a message, and any other an account map. A valid message has distinct IDs and valid
 /// transfers. A second XML parser accepts each report.
 pub fn check_file(input: &[u8]) -> bool {
-    let (map, document) = match AccountMap::read_csv(input, None) {
-        Ok(map) => (map, PAYMENTS),
-        Err(_) => (AccountMap::read_csv(ACCOUNTS, None).unwrap(), input),
-    };
+    let (accounts, document) =
+        if input.contains(&b'<') { (ACCOUNTS, input) } else { (input, PAYMENTS) };
+    let Ok(map) = AccountMap::read_csv(accounts, None) else { return false };
     let header = MessageHeader { id: 0, creation_time: "2026-04-01".parse().unwrap() };
     let options = ReadOptions {
         map: &map,

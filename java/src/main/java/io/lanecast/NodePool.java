@@ -19,7 +19,7 @@ import java.util.concurrent.TimeoutException;
  * Deadlines are values of {@link System#nanoTime}.
  */
 final class NodePool {
-    /** A node gets a probe after this time without an answer, and has failed if that takes as long. */
+    /** A node gets a probe after this time without an answer, and has failed if that times out. */
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
     /** A node answers within 12 s, also if it is cut off from the cluster. */
     private static final long ANSWER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
@@ -51,6 +51,7 @@ final class NodePool {
         private long failureNumber;
         private long recoveryTime;
         private CompletableFuture<?> probe;
+        private long probeTimeoutNs = PROBE_INTERVAL.toNanos();
 
         private Node(URI address) {
             this.address = address;
@@ -168,10 +169,17 @@ final class NodePool {
     /** All requests that wait for {@code node} share one probe. */
     private synchronized CompletableFuture<?> startProbe(Node node) {
         if (node.probe == null || node.probe.isDone()) {
-            HttpRequest request = node.buildRequest("identity").timeout(PROBE_INTERVAL).build();
+            long startTime = System.nanoTime();
+            HttpRequest request = node.buildRequest("identity").timeout(Duration.ofNanos(node.probeTimeoutNs)).build();
             node.probe = http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
-                    .orTimeout(PROBE_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+                    .orTimeout(node.probeTimeoutNs, TimeUnit.NANOSECONDS)
+                    .whenComplete((response, error) -> recordProbeDuration(node, System.nanoTime() - startTime));
         }
         return node.probe;
+    }
+
+    /** The timeout follows the link, so that a slow or congested one does not have all its requests cancelled. */
+    private synchronized void recordProbeDuration(Node node, long durationNs) {
+        node.probeTimeoutNs = Math.min(Math.max(3 * durationNs, PROBE_INTERVAL.toNanos()), ANSWER_TIMEOUT_NS);
     }
 }

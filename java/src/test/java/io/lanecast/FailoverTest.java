@@ -6,6 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,6 +67,36 @@ class FailoverTest {
             futures.stream().map(CompletableFuture::join)
                     .forEach(outcome -> expected.put(outcome.getTransactionId(), outcome.findPosition().orElseThrow()));
             assertTrue(expected.equals(received.get()), "the subscription differs from the outcomes");
+        }
+    }
+
+    private static void copyAfterDelay(Socket source, Socket destination, long delayMs) {
+        new Thread(new FutureTask<>(() -> {
+            try (source; destination) {
+                Thread.sleep(delayMs);
+                return source.getInputStream().transferTo(destination.getOutputStream());
+            }
+        })).start();
+    }
+
+    @Test
+    void linkThatIsSlowerThanTheFirstProbeIsUsed(@TempDir Path directory) throws Exception {
+        try (var cluster = new LocalCluster(directory.resolve("cluster"));
+                var proxy = new ServerSocket(0, 0, InetAddress.getByName(cluster.addresses.get(0).getHost()))) {
+            cluster.openAccounts(1);
+            URI node = cluster.addresses.get(0);
+            new Thread(new FutureTask<Void>(() -> {
+                while (true) {
+                    Socket incoming = proxy.accept();
+                    var outgoing = new Socket(node.getHost(), node.getPort());
+                    copyAfterDelay(incoming, outgoing, 0);
+                    copyAfterDelay(outgoing, incoming, 2200);
+                }
+            })).start();
+            URI address = URI.create("https://" + node.getHost() + ":" + proxy.getLocalPort());
+            try (var client = new LanecastClient(List.of(address), cluster.getCredentials("bank-1"))) {
+                LocalCluster.submitPosted(client, Posting.transfer("slow", 1, 2, 1));
+            }
         }
     }
 
