@@ -4,9 +4,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** One submitted posting, and what its attempts have shown so far. */
 final class Call {
-    /** A call counts at least this much against the memory limit. */
-    private static final int COST_BYTES_MIN = 512;
-
     final String transactionId;
     final byte[] json;
     final long deadline;
@@ -20,8 +17,9 @@ final class Call {
         this.deadline = deadline;
     }
 
+    /** Returns what an HTTP node counts against the client's memory quota; see {@code docs/http.md}. */
     int getCostBytes() {
-        return Math.max(json.length, COST_BYTES_MIN);
+        return 3 * json.length + 768;
     }
 
     /** Returns whether a further attempt cannot change the answer. */

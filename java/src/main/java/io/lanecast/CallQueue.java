@@ -9,9 +9,11 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /** Groups calls into batches, and limits the memory of the unfinished ones. */
 final class CallQueue {
-    private static final int MEMORY_BYTES_MAX = 32 << 20;
-    /** The limit on the cost of a batch: 2,048 small postings. */
-    private static final int BATCH_BYTES_MAX = 1 << 20;
+    /** The most batches in flight. */
+    static final int SENDER_COUNT = 32;
+    /** The limit on the cost of the unfinished calls. It leaves an eighth of a node's quota to reads. */
+    private static final int MEMORY_BYTES_MAX = 112 << 20;
+    private static final int BATCH_BYTES_MAX = MEMORY_BYTES_MAX / SENDER_COUNT;
     /** The least time between two batches that are not full. */
     private static final long LINGER_NS = TimeUnit.MILLISECONDS.toNanos(5);
 

@@ -22,8 +22,6 @@ import javax.net.ssl.SSLContext;
 /** A thread-safe client of a cluster's HTTP nodes. See {@code docs/java.md}. */
 public final class LanecastClient implements AutoCloseable {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
-    /** The most batches in flight. */
-    private static final int SENDER_COUNT = 32;
     private static final int PAGE_ROW_COUNT = 10_000;
     /** A node closes the connection of an oversized request, which would leave its status unknown. */
     private static final int POSTING_BYTES_MAX = 256 << 10;
@@ -59,14 +57,14 @@ public final class LanecastClient implements AutoCloseable {
         pool = new NodePool(http, addresses);
         timeoutNs = timeout.toNanos();
         queue = new CallQueue(timeoutNs);
-        for (int index = 0; index < SENDER_COUNT; index++) {
+        for (int index = 0; index < CallQueue.SENDER_COUNT; index++) {
             senders.add(new BatchSender(pool, queue));
         }
         senders.forEach(Thread::start);
     }
 
     /**
-     * Adds {@code posting} to the next batch, after waiting while 32 MiB are unfinished. Store its ID durably first.
+     * Adds {@code posting} to the next batch, after waiting for its memory quota. Store its ID durably first.
      * Postings that are in flight together may be ordered either way.
      *
      * <p>The future completes within the timeout, and never exceptionally. Its callbacks run on a thread of the client,
