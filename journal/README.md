@@ -59,6 +59,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Checkpoints, packing and trimming](log-retention.md)
 - [The archive](archive.md)
 - [Ledger: account layout, interest run and digest](ledger.md)
+- [An independent model of holds, currencies and controls](ledger-model.md)
 - [Holds, currencies and controls](holds.md)
 - [Statements: an index of entries on selected replicas](statements.md)
 - [Statements of many accounts in one query](statement-batches.md)
@@ -87,6 +88,8 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Checksums for the remaining buffers of transactions and results](buffer-checksums.md)
 - [The HTTP API](http-api.md)
 - [CSV files and the Python package](files-and-python.md)
+- [The Java client: HTTP or a binding](java-client.md)
+- [ISO 20022 files](iso20022.md)
 - [Checking a file whole, and the order of its rows](file-checks.md)
 - [A last CSV row is refused if its last cell may be cut](refusing-cut-rows.md)
 - [`submit` retries each row itself](submit-retries.md)

@@ -1,0 +1,47 @@
+# The Java client
+
+Most banks run Java, and had only a single-threaded example. The [library](../docs/java.md) had to submit 200,000 payments per second without a second copy of the
+retry logic, while the ledger gained eleven operations.
+
+## Binding or HTTP
+
+Only the HTTP client was built. The other column is from the Python package, which binds the Rust client.
+
+| | JNI binding of the Rust client | HTTP API (chosen) |
+|---|---|---|
+| Retries within the cluster | In Rust, once | In Rust, once: on the HTTP node |
+| Logic in Java | None, but Python's 170 lines of session handling would have to become a shared crate | Repeating a request on the next node, and that a refusal does not undo an `unknown` |
+| Encoding of operations | In Rust | In Rust; Java passes named fields |
+| What a bank deploys | A native library per platform, the cluster file, and routes to all gateways and replicas | One JAR, Jackson and two addresses |
+| A defect in native code | Ends the JVM | |
+| A silent node | Left after a round trip and `failure_timeout_ms` | Left after 2 s |
+| Latency | | One more hop, and a [confirmation of the commit time](../docs/guarantees.md#commit-times) |
+| CI | Another Rust workspace; Python's builds for 387 s | 15 s |
+
+Java 17 has no final foreign function API, so a binding means JNI. HTTP had carried 436,000 transactions per second, which left room.
+Holds, exchanges, controls and dated IDs arrived while the client was written. They needed no change to the library but the list of operations that move money;
+their factories are conveniences.
+
+## What failed
+
+- **A fixed timeout of 1 s for the probe.** A probe tells a paused node from a slow answer, without the doubled load of a hedged request. Behind a proxy that delays each
+  connection by 2.2 s, every probe failed and cancelled every request: nothing was sent in 30 s. The timeout is now three times the previous probe's duration.
+- **A limit of 32 MiB, at 512 bytes or more per posting.** By the node's formula, that is up to 144 MiB of a quota of 128 MiB. The client now uses that formula, which also
+  raises the small postings in flight from 65,536 to about 100,000. The guess that this window limited the rate was not confirmed: see below.
+- The class of an exception does not prove that a request was not sent, since the JDK can repeat one by itself. A posting is `unavailable` only if the HTTP client never took its body.
+
+The example's test fails if the reversal after a restore is removed.
+
+## Measurements
+
+`Benchmark.java`: transfers with 36-byte IDs on 10,000 skewed accounts, with every outcome and balance checked. The JVM and a default local cluster (release build, six nodes,
+emulated regions, data in memory) shared **4 virtual cores**. Times include the JVM's warm-up.
+
+| Conditions | Payments | Payments per second | JVM's CPU time per payment |
+|---|--:|--:|--:|
+| Compilers on the same cores at idle priority | 3 million | 123,000; 126,000 | 14 to 15 µs |
+| The same | 8 million | 199,000 | 6.4 µs |
+| The same, at a load average of 120; 65,536 in flight | 6 million | 153,000; 157,000; 147,000 | 6.8 to 8.3 µs |
+| Alternating with those; 100,000 in flight | 6 million | 171,000; 124,000; 140,000 | 8.5 to 10.4 µs |
+
+The HTTP node's process took 3.4 µs per payment, of which 0.6 µs is its replica. In a short run the JVM's hottest method is AES in counter mode, probably before it gets its intrinsic.
