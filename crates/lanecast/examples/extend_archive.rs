@@ -1,4 +1,5 @@
 //! Appends transfers of one bank to the archive of a stopped cluster, for measurements of checkpoints and restores.
+//! `benchmarks/restore.sh` uses it.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -6,11 +7,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use clap::Parser;
 use lanecast_archive::*;
-use lanecast_ledger::{AccountId, Ledger, Operation};
+use lanecast_ledger::{AccountId, Ledger, OPEN_COUNT_MAX, Operation};
 use lanecast_protocol::*;
 
 const BANK: ClientId = ClientId(1);
-const ACCOUNT_COUNT: u64 = 1_000_000;
+const OPENING_COUNT: u64 = 16;
+const ACCOUNT_COUNT: u64 = OPENING_COUNT * OPEN_COUNT_MAX as u64;
 const ROUND_TRANSACTION_COUNT: u64 = 12_500;
 const BLOCK_ROUND_COUNT: u64 = 8;
 const FIRST_HOUR: u64 = 480_000;
@@ -30,9 +32,9 @@ struct Arguments {
 fn build_operation(position: u64) -> Operation {
     let draw_account = || AccountId(rand::random_range(0..ACCOUNT_COUNT));
     match position {
-        0 => Operation::OpenAccounts {
-            first: AccountId(0),
-            count: ACCOUNT_COUNT as u32,
+        0..OPENING_COUNT => Operation::OpenAccounts {
+            first: AccountId(position * u64::from(OPEN_COUNT_MAX)),
+            count: OPEN_COUNT_MAX,
             owner: BANK,
             overdraft_limit: 1_000_000,
         },
@@ -80,7 +82,7 @@ async fn main() -> Result<()> {
                     Vec::from_iter((first_position.0..).take(ids.len()).map(|position| {
                         let mut payload = Vec::new();
                         build_operation(position).encode(&memo, &mut payload);
-                        (if position == 0 { ClientId::OPERATOR } else { BANK }, payload)
+                        (if position < OPENING_COUNT { ClientId::OPERATOR } else { BANK }, payload)
                     }));
                 let pairs = ids.iter().zip(&payloads);
                 let batch: Batch = pairs

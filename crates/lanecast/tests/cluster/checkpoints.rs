@@ -115,6 +115,8 @@ async fn pruned_archive_restores_ids_results_and_statements() {
     cluster.assert_deduplication(&calls, &build_client_options()).await;
     assert_too_old(&cluster, &expired_postings).await;
     for name in REPLICA_NAMES {
+        let log = cluster.read_log(name);
+        assert!(log.contains("loaded a checkpoint") && !log.contains("restarting"), "{log}");
         assert_eq!(read_statements(&cluster, name).await, statements, "replica={name}");
     }
     let reader = cluster.open_reader(OPERATOR);

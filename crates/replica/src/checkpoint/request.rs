@@ -24,10 +24,9 @@ const MAGIC: [u8; 8] = *b"LCCKPREQ";
 /// A restart also interrupts the node's other roles, so a failed search or load is not repeated sooner.
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
-/// A segment that is of the order of `epoch`.
+/// A segment that is of the order of its epoch.
 #[derive(Clone, Copy)]
 struct Request {
-    epoch: u64,
     sequence: u64,
     short_hash: u64,
     /// Whether the replica has nothing that its peers or the archive lack.
@@ -35,18 +34,15 @@ struct Request {
 }
 
 impl Request {
-    fn new(config: &ClusterConfig, head: &Segment, is_new: bool) -> Request {
-        let (epoch, short_hash) = (config.get_epoch(), shorten_hash(&head.hash));
-        Request { epoch, sequence: head.sequence, short_hash, is_new }
+    fn new(head: &Segment, is_new: bool) -> Request {
+        Request { sequence: head.sequence, short_hash: shorten_hash(&head.hash), is_new }
     }
 
     fn write_file(self, file: &FieldFile) -> io::Result<()> {
-        file.write_fields(
-            [self.epoch, self.sequence, self.short_hash, self.is_new.into()].into_iter(),
-        )
+        file.write_fields([self.sequence, self.short_hash, self.is_new.into()].into_iter())
     }
 
-    /// Returns the newest checkpoint of `state_machine` through this segment.
+    /// Returns the newest checkpoint of `state_machine` through this segment, if that is of the last epoch.
     async fn find_checkpoint(
         self,
         config: &ClusterConfig,
@@ -63,8 +59,8 @@ impl Request {
             return Ok(None);
         };
         let head = archive.read_segment(Some(config.cluster_id), self.sequence).await?;
-        let is_current =
-            (self.epoch, self.short_hash) == (config.get_epoch(), shorten_hash(&head.hash));
+        let is_current = shorten_hash(&head.hash) == self.short_hash
+            && head.contents.generation_id == config.get_fence_id();
         Ok(is_current.then_some((archive, checkpoint, segment)))
     }
 }
@@ -83,8 +79,8 @@ fn open_request_file(config: &ClusterConfig, directory: &Path) -> FieldFile {
     )
 }
 
-/// Makes the empty replica in `data_directory` start from the newest checkpoint through `segment`, which must be of
-/// the order of the last epoch of `config`.
+/// Makes the empty replica in `data_directory` start from the newest checkpoint through `segment`, which starts
+/// an epoch.
 pub fn request_checkpoint(
     config: &ClusterConfig,
     data_directory: &Path,
@@ -92,7 +88,7 @@ pub fn request_checkpoint(
 ) -> io::Result<()> {
     let directory = data_directory.join("replica");
     SystemDisk.create_directory(&directory)?;
-    Request::new(config, segment, true).write_file(&open_request_file(config, &directory))
+    Request::new(segment, true).write_file(&open_request_file(config, &directory))
 }
 
 pub(crate) struct CheckpointLoader {
@@ -124,10 +120,10 @@ impl CheckpointLoader {
             search: None,
         };
         let file = open_request_file(config, directory);
-        let Ok(&[epoch, sequence, short_hash, is_new]) = file.read_fields(4).as_deref() else {
+        let Ok(&[sequence, short_hash, is_new]) = file.read_fields(3).as_deref() else {
             return Ok(loader);
         };
-        let request = Request { epoch, sequence, short_hash, is_new: is_new == 1 };
+        let request = Request { sequence, short_hash, is_new: is_new == 1 };
         let serve_request = async {
             if let Some((archive, checkpoint, segment)) =
                 request.find_checkpoint(config, state_machine).await?
@@ -195,7 +191,7 @@ impl CheckpointLoader {
             && Instant::now() >= self.next_search
             && let Some(head) = replica.get_verified_archive_head()
         {
-            let request = Request::new(config, head, std::mem::take(&mut self.is_new));
+            let request = Request::new(head, std::mem::take(&mut self.is_new));
             let (config, name) =
                 (config.clone(), replica.get_state_machine().get_name().to_owned());
             let search = move || {
