@@ -1,4 +1,4 @@
-"""The loss of every disk under load, and a restore from the archive."""
+"""The loss of every disk under load, and a restore from a checkpoint of the archive."""
 
 import json
 import time
@@ -29,6 +29,7 @@ def restore_from_archive(context: Context, rate: float) -> Recorder:
     old_epoch = local.cluster.read_current_epoch()
     with Load(context.recorder, context.rng) as load:
         load.start_all_clients(rate)
+        local.cluster.run_until_success("archive", "checkpoint")
         time.sleep(LOAD_DURATION_S)
         load.request_stop()
         local.kill_nodes(names)

@@ -89,6 +89,7 @@ impl Backfill {
 
     fn is_stopped(&self) -> bool {
         self.is_stopped.load(Ordering::Relaxed)
+            || self.catalog.is_backfill_disabled.load(Ordering::Relaxed)
     }
 
     pub fn is_unchanged(&self, gap: &Range<Position>) -> bool {

@@ -89,6 +89,8 @@ pub(crate) struct Catalog {
     state: Mutex<CatalogState>,
     /// The result of `has_pending_gap`. Derived from `state`, whose lock is held during I/O.
     has_pending_gap: AtomicBool,
+    /// Set if the directory is meant to lack all earlier positions.
+    pub is_backfill_disabled: AtomicBool,
 }
 
 impl Catalog {
@@ -106,6 +108,7 @@ impl Catalog {
             bytes_max,
             state: Mutex::default(),
             has_pending_gap: AtomicBool::new(false),
+            is_backfill_disabled: AtomicBool::new(false),
         }
     }
 

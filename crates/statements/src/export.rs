@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::channel;
 
 use lanecast_protocol::{ClusterId, Position};
@@ -14,6 +15,11 @@ use crate::metadata_file::MetadataFile;
 use crate::workers::Task;
 
 impl StatementLedger {
+    /// Leaves the positions before the first batch as a gap. Call it before that batch.
+    pub fn disable_backfill(&mut self) {
+        self.catalog.is_backfill_disabled.store(true, Ordering::Relaxed);
+    }
+
     /// Stores all applied batches, and returns the names of the segment files. Fails unless they hold `positions`.
     pub fn store_segments(&mut self, positions: Range<Position>) -> io::Result<Vec<String>> {
         let (sender, receiver) = channel();

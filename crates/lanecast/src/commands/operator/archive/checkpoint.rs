@@ -117,6 +117,7 @@ async fn compute_checkpoint(
     let (disk, path) = (Arc::new(SystemDisk), directory.path());
     let mut ledger =
         StatementLedger::open(disk, path.to_owned(), config.cluster_id, Default::default())?;
+    ledger.disable_backfill();
     let store_statements = |ledger: &mut StatementLedger, positions| {
         Ok(ledger.store_segments(positions)?.iter().map(|name| path.join(name)).collect())
     };
