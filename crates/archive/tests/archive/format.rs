@@ -1,4 +1,4 @@
-//! The bytes of a block and of a segment, as `docs/storage.md` describes them.
+//! The bytes of a block, a segment and a checkpoint, as `docs/storage.md` describes them.
 
 use lanecast_archive::*;
 use lanecast_protocol::*;
@@ -66,4 +66,43 @@ fn segment_with_an_id_policy_has_version_4() {
     let expected = "4400000000000000 5500000000000000 01000000 07000000 00".replace(' ', "");
     assert!(text.ends_with(&(expected + &hex::encode(segment.hash))), "{text}");
     assert_eq!(Segment::decode(segment.encode()).unwrap(), segment);
+}
+
+#[test]
+fn checkpoint_keeps_its_bytes() {
+    let kinds = [
+        PartKind::State,
+        PartKind::Results,
+        PartKind::Ids { lane: LaneId(9), last_hour: Some(IdHour(10)) },
+        PartKind::Statements { file_name: "f".to_owned() },
+    ];
+    let checkpoint = Checkpoint {
+        number: 2,
+        previous: Some((1, [0xaa; 32])),
+        sequence: 3,
+        segment_hash: [0xbb; 32],
+        position: Position(4),
+        time: CommitTime::from_unix_ms(5),
+        state_machine: "s".to_owned(),
+        rule_version: RuleVersion(2),
+        chain_hash: [0xcc; 32],
+        state_digest: [0xdd; 32],
+        refusal_count: 6,
+        control: ControlState::default(),
+        key_check: 7,
+        result_block_count: 8,
+        last_result_records: vec![(3, 1)],
+        parts: kinds.map(|kind| Part { number: 2, kind, byte_count: 11, hash: [0xee; 32] }).into(),
+    };
+    let [aa, bb, cc, dd, ee] = ["aa", "bb", "cc", "dd", "ee"].map(|byte| byte.repeat(32));
+    let expected = format!(
+        "02 0101{aa} 03 {bb} 04 0105 0173 02 {cc} {dd} 06 00 07 08 010301 \
+         04 02000b{ee} 02010b{ee} 020209010a0b{ee} 020301660b{ee}"
+    );
+    let (cluster_id, header) =
+        (ClusterId([7; 16]), [&b"LCARCCKP\x01\0\0\0"[..], &[7; 16]].concat());
+    let object = checkpoint.encode(cluster_id);
+    let fields = object[..object.len() - 32].strip_prefix(&header[..]).unwrap();
+    assert_eq!(hex::encode(fields), expected.replace(' ', ""));
+    assert_eq!(Checkpoint::decode(cluster_id, object), Ok(checkpoint));
 }
