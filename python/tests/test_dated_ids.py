@@ -11,7 +11,7 @@ import lanecast
 from lanecast import Client, OpenAccounts, Posting, Transfer
 
 # No other test uses this bank, whose policy is permanent.
-BANK, ACCOUNT = 5, 500
+BANK, ACCOUNT = 5, 987_000
 DATES = [datetime.date(2026, 3, 30), datetime.date(2026, 3, 31)]
 
 
