@@ -28,6 +28,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Copies, restores and generations](restores.md)
 - [One restore manifest instead of the nodes' backup check](restore-manifest.md)
 - [Starting from the archive](archive-restore.md)
+- [Checkpoints in the archive](archive-checkpoints.md)
 - [A lane with too few voters reports no mark](marks-need-enough-voters.md)
 - [An upgrade changes no state machine, and moves no member out of its comparison](upgrade-guards.md)
 - [Resuming after a restore](resuming-after-a-restore.md)
