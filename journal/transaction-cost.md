@@ -13,3 +13,52 @@
 
 At 1.5 million the machine is saturated, the generator is late, and the replicas starve first, because they run at a lower priority. Offered 2.5 million,
 the two commits acknowledged 1.85 to 2.08 and 1.87 to 1.97 million.
+
+## Method
+
+Whole runs cannot resolve one change: the same build used 2.14 to 2.37 cores. So each figure below is the `perf` time of the functions that a change touches, in thousandths of a core (mcores), scaled by the time of three threads
+that no change touched. The runs had 3 lane nodes, 9 lanes, 3 replicas, 150 banks and 150,000 tx/s, on 4 CPUs of a busy Xeon, with data in memory. Three builds alternated, three times each. Figures are medians, and vary by about a tenth.
+Before the changes, the lane nodes took 1,230 mcores, the replicas 304 and the clients 534.
+
+## Changes
+
+| Kept | Functions | Before | After | Remark |
+|---|---|--:|--:|---|
+| The trace reads columns in place, through `StoredBatch::visit_transactions` | A replica's trace, copies and CRCs | 88 | 53 | Includes one copy that the record layer below saved. Compressed memos are still joined on helper threads. |
+| Sessions in a hash table; an attempt first tries its lane's newest entry | Gateway logic | 60 | 51 | |
+| Prefetching the memory to which a record is copied | A client's start of a call | 42 | 30 | |
+| | A leader's copies | 52 | 49 | Within the noise |
+| A flush plans the next one, so that a call wakes no task | A client's driver and runtime | 79 | 67 | That build also had fewer answer frames |
+| A client polls only the connection that woke it | The same | 82 | 79 | That build had more answer frames |
+| A client skips the gateways that it has never dialed | Its gateway pool | 22 | 20 | With 3 gateways. It is meant for 33, which was not measured. |
+| No `Digest` for a frame that arrives whole | A gateway's framing and CRCs | 10 | About 8 | |
+
+| Built and removed | Gain | Why not |
+|---|---|---|
+| A TLS record layer on rustls' keys, `d14f4708`. It encrypts from the batch and decrypts in place, which removes 3 of the 4 copies of a hop outside the kernel. | TLS and copies: gateways 76 to 58, lanes 108 to 86, clients 63 to 52 | 3.4% of the lane nodes' time does not justify 245 lines of security code. It passed tests against rustls with all three cipher suites and key updates. |
+| Searching a client's four oldest segments before the binary search | None: 31 before, 34 after | The time is the cache miss on the call itself |
+
+[Sending results earlier](result-delay.md) costs about 20 mcores in gateways and 15 in clients while results are late, which is more than the gateways gained.
+
+## Why the roofline is far away
+
+The roofline of 1.9 µs per transaction for all nodes assumes large frames and warm caches. Neither holds with 900 banks and rounds of 8 ms: the median bank has two postings in a frame.
+
+| Thread, in the last of the three builds | mcores | In the kernel | Largest function outside it |
+|---|--:|--:|---|
+| Clients and generator | 504 | 144 | The start of a call, 4% |
+| Gateway | 424 | 177 | `drain_queue`, 3% |
+| Lane | 416 | 140 | AES-GCM encryption, 7% |
+| Replica | 272 | 53 | The ledger's scan for damaged blocks, 11% |
+| ID commands | 130 | 19 | Hashing. Inserts stopped joining their batches later, in `967faa61`. |
+| Log writer | 108 | 70 | The copy into the group, 14% |
+| Aggregator | 86 | 33 | None above 3% |
+
+- **Frames, not transactions, are the gateway's and the client's cost.** All of the gateway's own logic is 51 of its 424. Tracking ranges could remove at most that, and IDs are hashed over a region's lanes, so consecutive tags have no
+  consecutive positions. It was not built.
+- **Hashing is small.** XXH3 and the CRCs are about 3% of a lane thread and of a gateway. Each pass covers a buffer that [no other one does](attempt-checksums.md), so none was removed.
+- **A copy costs its cache misses, not its bytes.** The remaining ones write to memory that was last used seconds ago: a received frame, a split batch, a group of the log. When the record layer removed copies,
+  the encryption took over a quarter of their time. The allocator's 2 to 3% is cold free lists.
+- A run of a few seconds includes the first touch of the log cache, about 6% of a lane thread.
+
+Half of the cores would take fewer frames and fewer full replicas: longer rounds for small banks, and apply-only replicas in `peak.toml`. Both change what is measured.
