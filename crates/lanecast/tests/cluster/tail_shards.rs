@@ -1,5 +1,7 @@
 //! Tails and statements from apply-only replicas, each of which receives only a part of the bytes.
 
+mod restores;
+
 use std::sync::Arc;
 
 use lanecast_client::{Reader, Tail};
