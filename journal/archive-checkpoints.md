@@ -87,4 +87,4 @@ It therefore lists the start marker after each append: one more request a second
 
 - A replacement lane node still copies IDs from its peers. From a checkpoint, its index would be ahead of its empty log, and would lack records by a horizon that the log has not synced. Recovery assumes neither.
 - The simulator prunes under a running cluster, but has no restore from the archive. Process tests and the audit cover that; the archive's tests interrupt a prune and a rollback after every write.
-- A restore was killed only by the failures that the tests inject, not at random times. Nothing ran on separate machines, or with a power loss. S3 was run once by hand, on SeaweedFS.
+- `restore --to-position` was killed at ten times by hand, and each repetition succeeded. All ten fell before its first change to the archive. Nothing ran on separate machines, or with a power loss. S3 was run once by hand, on SeaweedFS.
