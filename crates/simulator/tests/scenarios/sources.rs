@@ -354,9 +354,13 @@ fn measure_lag_p99(cluster: &mut Cluster, replicas: &[NodeId], duration: Duratio
 /// Gives `faulty_limits` to every fifth of 40 replicas that forward, and `limits` to the others. For
 /// 10 s, those must stay current and receive few bytes twice.
 fn check_slow_forwarders(faulty_limits: NodeLimits, limits: NodeLimits) {
+    check_slow_forwarders_with_seed(faulty_limits, limits, 1);
+}
+
+fn check_slow_forwarders_with_seed(faulty_limits: NodeLimits, limits: NodeLimits, seed: u64) {
     let topology =
         Topology { region_count: 1, lane_count: 16, replica_count: 40, ..Topology::default() };
-    let mut cluster = start_cluster(topology);
+    let mut cluster = start_cluster_with_seed(topology, seed);
     let mut replicas = cluster.list_nodes_with_role(Role::Replica);
     let faulty_nodes = Vec::from_iter(replicas.iter().copied().step_by(5));
     replicas.retain(|node| !faulty_nodes.contains(node));
@@ -398,10 +402,13 @@ fn forwarders_that_send_slowly_delay_no_other_replica() {
     check_slow_forwarders(faulty_limits, NodeLimits::default());
 }
 
-/// A known issue: a probe does not show how much a forwarder can send.
+/// A known issue: a probe does not show how much a forwarder can send. Only some seeds show it, and the
+/// first of those ends the test.
 #[test]
 #[should_panic(expected = "the other replicas have lag=")]
 fn forwarders_that_send_slowly_delay_no_other_replica_on_limited_links() {
     let faulty_limits = NodeLimits { cpu_bytes_per_s: None, ..build_link_limits(25) };
-    check_slow_forwarders(faulty_limits, build_link_limits(300));
+    for seed in 1..=12 {
+        check_slow_forwarders_with_seed(faulty_limits, build_link_limits(300), seed);
+    }
 }
