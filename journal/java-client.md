@@ -43,5 +43,8 @@ emulated regions, data in memory) shared **4 virtual cores**. Times include the 
 | The same | 8 million | 199,000 | 6.4 µs |
 | The same, at a load average of 120; 65,536 in flight | 6 million | 153,000; 157,000; 147,000 | 6.8 to 8.3 µs |
 | Alternating with those; 100,000 in flight | 6 million | 171,000; 124,000; 140,000 | 8.5 to 10.4 µs |
+| The final client, at a load average of 26 on 32 cores | 10 million | 305,000; 307,000; 305,000 | 4.5 µs |
+| The same | 1 million | 121,000 | 26 µs |
 
-The HTTP node's process took 3.4 µs per payment, of which 0.6 µs is its replica. In a short run the JVM's hottest method is AES in counter mode, probably before it gets its intrinsic.
+The HTTP node's process took 3.1 µs per payment in the runs of 10 million, of which 0.6 µs is its replica; all processes together used 3.6 of the 4 cores.
+In a short run the JVM's hottest method is AES in counter mode, probably before it gets its intrinsic.

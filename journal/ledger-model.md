@@ -12,4 +12,7 @@ the code of rule version 2. It decodes payloads itself, keeps holds in a plain m
 They found no difference. In the first run, 42,097 posts succeeded and 14,224 came too late, 48,210 voids succeeded and 12,442 came too early, and 4,164 exchanges were posted.
 The test fails unless every operation is posted 100 times and every result occurs.
 
-Not covered: the limits on accounts and holds, ranges of 256 accounts or more as parties, the redaction of legs, and positions without a commit time.
+One run from the command line reserved 530,000 holds for one payer. The last 5,712 got `too_many_holds`, 100,000 were posted, and the other 424,288 expired within 6 s on an idle cluster, each once.
+The operator's tail also had 57,560 rejected repetitions.
+
+Not covered by the model: the limits on accounts and holds, ranges of 256 accounts or more as parties, the redaction of legs, and positions without a commit time.
