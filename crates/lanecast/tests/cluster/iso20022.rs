@@ -1,5 +1,7 @@
 //! pacs.008, pacs.002 and camt.053 through `submit` and `statement`, against a real cluster.
 
+mod faults;
+
 use std::fs;
 
 use lanecast_ledger::{AccountId, Operation};
