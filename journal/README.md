@@ -43,6 +43,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Expiry of UUIDv7 IDs](id-expiry.md)
 - [IDs expire only by a client's policy](id-policies.md)
 - [IDs that are scoped by a business date](business-dates.md)
+- [A soak that can be level](soak.md)
 - [An upgrade's comparison of IDs waits for every member](id-comparison-waits.md)
 - [Look-ups by ID](lookups.md)
 - [A lookup's statuses are of one epoch](lookup-epochs.md)

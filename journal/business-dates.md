@@ -43,3 +43,23 @@ For the same reason a date without the policy is refused instead of accepted.
 - **The field is `business_date`.** `interest_run` has that one.
 - **`submit --id-date`.** `--id-date $(date +%F)` pays a whole file again after midnight. Only `lookup` has the flag.
 - An operator's dated ID of 55 bytes has the length that marks a control record.
+- The simulator's dated bank first had the number 20, which the measured scenarios give to an ordinary bank. I had run only the seeds and the scenarios near the change.
+
+## Cost
+
+An undated transaction pays a comparison of 8 bytes at each stage that reads its ID, and a binary search in the policies. A dated one has 10 more bytes, and a second pair of hashes and lookups.
+
+At 150,000 tx/s for 15 s (3 lane nodes, 12 lanes, 4 cores of a busy machine, data in memory, 250 bytes including the ID), the lane nodes took 1.16, 1.17 and 1.21 cores without dates, and 1.20, 1.16 and 1.21 with them, in alternate runs.
+That index is small and has no undated runs. The second lookup against a large undated history was not measured; the index keeps the filters of such runs for it.
+
+## Checks
+
+In 3 of 13 seeds, a bank gets its policies lane by lane under faults, and repeats its IDs with a date added, removed or changed. 1,600 seeds pass; 359 answered a dated retry with its undated position, and 216 refused a missing date.
+
+| Rule removed | Fails |
+|---|---|
+| The lookup without the date (the planted bug `dated-retry-ordered-again`) | 2 of the first 3 such seeds, and 3 scenarios |
+| The same among the pending IDs only | The scenario with a retry around the policy's commit |
+| The writer's policies | The scenario in which no lane's report arrives |
+
+By hand, a client of 0.3.0 got `duplicate` for its earlier ID and `invalid` for a new one, although with the text about an ID's length. Its `lookup` named the cause, and its `tail` and `status` worked.
