@@ -100,9 +100,27 @@ public final class LanecastClient implements AutoCloseable {
     /** The request also has {@code fields}, such as {@code client_id} or {@code transaction_id_date}. */
     public List<LookupAnswer> lookUpIds(List<String> transactionIds, Map<String, ?> fields)
             throws InterruptedException {
+        return fetchIdAnswers("lookups", transactionIds, fields);
+    }
+
+    /**
+     * Cancels each of at most 10,000 IDs that was not ordered, and then looks all up. The result {@code cancelled}
+     * means that the ID is never paid. Repeat the call for an ID that has no result and is not {@code expired}.
+     */
+    public List<LookupAnswer> cancelIds(List<String> transactionIds) throws InterruptedException {
+        return fetchIdAnswers("cancellations", transactionIds, Map.of());
+    }
+
+    /** Cancels IDs that were submitted with {@link Posting#withIdDate}. */
+    public List<LookupAnswer> cancelIds(List<String> transactionIds, LocalDate date) throws InterruptedException {
+        return fetchIdAnswers("cancellations", transactionIds, Map.of("transaction_id_date", date.toString()));
+    }
+
+    private List<LookupAnswer> fetchIdAnswers(String path, List<String> transactionIds, Map<String, ?> fields)
+            throws InterruptedException {
         var body = Row.MAPPER.createObjectNode().putPOJO("transaction_ids", transactionIds);
         fields.forEach(body::putPOJO);
-        return new Row(fetchJson("lookups", body)).convertRows("answers", LookupAnswer::new);
+        return new Row(fetchJson(path, body)).convertRows("answers", LookupAnswer::new);
     }
 
     /** Reads up to 1,000 accounts from one state, which includes all that was acknowledged before the call. */

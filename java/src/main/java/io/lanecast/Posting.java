@@ -62,11 +62,6 @@ public final class Posting {
         return of(transactionId, "void").withAccounts(debit, credit).withUnsigned("hold", hold);
     }
 
-    /** The result {@code cancelled} means that the ID is never paid. After {@code CONFLICT}, look it up. */
-    public static Posting cancel(String transactionId) {
-        return of(transactionId, "cancel");
-    }
-
     public static Posting openAccounts(String transactionId, long first, int count, long owner, long overdraftLimit) {
         return of(transactionId, "open_accounts").withUnsigned("first", first).with("count", count)
                 .with("owner", owner).with("overdraft_limit", overdraftLimit);

@@ -165,7 +165,8 @@ class ClientTest {
                 String.join(" ", transactions.stream().map(row -> row.getText("operation")).toList()));
         assertEquals(List.of(new Leg(70, 71, 60), new Leg(71, 70, 60)),
                 transactions.stream().flatMap(row -> row.listPostedLegs().stream()).toList());
-        assertEquals("cancelled", payer.submit(Posting.cancel("doubtful")).join().findResult().orElseThrow());
+        assertEquals(List.of("posted", "cancelled"),
+                payer.cancelIds(List.of("reserve-1", "doubtful")).stream().map(row -> row.getText("result")).toList());
         assertEquals(Status.CONFLICT, payer.submit(Posting.transfer("doubtful", 70, 71, 1)).join().getStatus());
     }
 
@@ -201,6 +202,7 @@ class ClientTest {
             assertEquals(position, submitPosted(bank, posting.withIdDate(date)));
             assertEquals(Status.INVALID, bank.submit(posting).join().getStatus());
             assertEquals(position, bank.lookUpIds(List.of("dated"), date).get(0).findPosition().orElseThrow());
+            assertEquals("cancelled", bank.cancelIds(List.of("dated"), date.minusDays(1)).get(0).getText("result"));
         }
         assertEquals(2, fetchBalance(91));
     }
