@@ -113,6 +113,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Batches as columns](columns.md)
 - [Apply-only replicas on separate machines](apply-only-fleet.md)
 - [The layout of a fleet, and its latency](fleet-layouts.md)
+- [The full-size run](full-size-run.md)
 - [Latency on hosts that withhold CPU time](fleet-latency.md)
 - [The cluster file in control records](configuration-records.md)
 
