@@ -30,6 +30,9 @@ their factories are conveniences.
   raises the small postings in flight from 65,536 to about 100,000. The guess that this window limited the rate was not confirmed: see below.
 - The class of an exception does not prove that a request was not sent, since the JDK can repeat one by itself. A posting is `unavailable` only if the HTTP client never took its body.
 
+**Open:** a node names only the first invalid posting of a batch, and submits none, so each costs one request with the rest of the batch. 40,000 transfers of which half were invalid took 28 s
+with a debug build. Smaller requests would still take one round trip each; the node needs an option to answer `invalid` per posting.
+
 The example's test fails if the reversal after a restore is removed.
 
 ## Measurements
