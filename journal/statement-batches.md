@@ -33,8 +33,12 @@ A local cluster with its data in memory and the client on 4 cores, at a load ave
 | HTTP submission | One: 0.10 | 10,000: 0.15 |
 | HTTP lookup | One: 0.005 | 10,000: 0.11 |
 | HTTP statement | About 75 entries: 0.058 | 10,000 entries: 0.14 |
+| Python `submit_many`, at a load average of 25 | 1,000: 0.09 | 4.4, after 7.7 to build the postings |
+| Python `look_up_ids` | 1,000: 0.02 | 19.3 |
+| Python statement | About 170 entries: 0.096 | |
 
 The largest remaining gap is `lookup`, at exactly its default limit of 100,000 IDs a second. The limit stays: an old ID costs two reads on the thread that admits payments, which is more than this disk serves at that rate.
+Why Python takes twice as long as that limit was not traced.
 
 ## Limits
 
