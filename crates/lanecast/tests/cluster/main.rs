@@ -49,6 +49,7 @@ mod restart;
 mod restore_guards;
 mod restore_mistakes;
 mod rolling_upgrade;
+mod shared_frames;
 mod short_stops;
 mod snapshots;
 mod state_machine;

@@ -33,7 +33,7 @@ pub async fn fetch_page(cluster: &TestCluster, name: &str, path: &str) -> Option
     Some((head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned()))
 }
 
-async fn wait_for_readiness(cluster: &TestCluster, name: &str, code: u16, text: &str) {
+pub async fn wait_for_readiness(cluster: &TestCluster, name: &str, code: u16, text: &str) {
     wait_until(&format!("the readiness of {name} is {code} with {text:?}"), async || {
         let page = fetch_page(cluster, name, "/health/ready").await;
         page.is_some_and(|page| page.0 == code && page.1.contains(text))
