@@ -29,7 +29,9 @@ A wrong file costs time only: a full consumer that asks an apply-only forwarder 
 - A member sends each lane twice whole and once as operations per region, instead of once whole.
 - A 0.3.0 client refuses a cluster file with the key, and needs a copy without it. After two refusals in one region it ranks that region last, so it may read from a remote full replica.
 
-## Dividing readers: a design, not built
+## Dividing readers
+
+This was the first design. [Shards](tail-shards.md) built steps 1, 2 and 5, and replace step 4.
 
 A full replica still receives the whole stream, so tails and the archive keep up only where one machine carries 390 MB/s.
 
