@@ -81,6 +81,8 @@ struct Gateway {
     wait_start: Timestamp,
     /// Whether that wait is too long. The gateway may receive no requests, or no results.
     is_overdue: bool,
+    /// Whether another gateway has given a position since this one became overdue.
+    is_overtaken: bool,
     /// It was closed for a lack of progress, and is redialed last until any gateway makes progress.
     is_avoided: bool,
     /// The length and the end of the latest hold-off.
@@ -185,6 +187,7 @@ impl GatewayPool {
                 in_flight_count: 0,
                 wait_start: Timestamp(0),
                 is_overdue: false,
+                is_overtaken: false,
                 hold_off: Default::default(),
                 has_probe_reply: false,
                 unanswered_probes: None,
@@ -231,11 +234,21 @@ impl GatewayPool {
         matches!(self.gateways[gateway.to_index()].state, State::Suspected { .. })
     }
 
-    /// Returns whether `gateway` reports that it is slow or ends no attempt, and `active` does not.
+    /// Returns whether `gateway` reports that it is slow or ends no attempt, and `active` does not. An outage
+    /// that `active` reports may concern only results or other lanes, so it does not count once positions arrive.
     pub fn is_degraded(&self, gateway: GatewayIndex, active: GatewayIndex) -> bool {
         let [gateway, active] = [gateway, active].map(|index| &self.gateways[index.to_index()]);
         (gateway.is_draining && gateway.is_slow && !active.is_draining)
-            || (gateway.is_overdue && !active.is_overdue && !active.has_outage)
+            || (gateway.is_overdue
+                && !active.is_overdue
+                && (!active.has_outage || gateway.is_overtaken))
+    }
+
+    /// Records that `source` has answered an attempt with a position.
+    pub fn record_position(&mut self, source: GatewayIndex) {
+        for (index, gateway) in self.gateways[..self.dialed_count].iter_mut().enumerate() {
+            gateway.is_overtaken |= gateway.is_overdue && index != source.to_index();
+        }
     }
 
     pub fn is_write_blocked(&self, gateway: GatewayIndex) -> bool {
@@ -404,6 +417,7 @@ impl GatewayPool {
             let timeout =
                 if gateway.has_outage { PROGRESS_TIMEOUT_INITIAL } else { RESULT_TIMEOUT };
             gateway.is_overdue = now >= gateway.wait_start + timeout;
+            gateway.is_overtaken &= gateway.is_overdue;
             match (gateway.is_responsive(), in_flight_count) {
                 (true, 0) => gateway.detector.stop_timer(),
                 (true, _) => gateway.detector.start_timer(now),

@@ -317,6 +317,9 @@ impl PipelineCore {
             self.pool.get_detector(gateway).finish_upload();
         }
         let has_positions = statuses.iter().any(|(_, status)| status.get_position().is_some());
+        if has_positions {
+            self.pool.record_position(gateway);
+        }
         let is_result_due = results.is_empty() && self.calls.has_acknowledged_calls();
         self.result_wait_start = is_result_due.then(|| self.result_wait_start.unwrap_or(now));
         let lacks_results =

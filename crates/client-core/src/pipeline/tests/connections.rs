@@ -334,3 +334,25 @@ fn only_an_idle_pipeline_releases_its_connections_and_the_next_call_redials() {
     }
     assert_eq!(harness.get_routes(), [(0, FIRST); 2]);
 }
+
+/// The request is lost in a one-way cut, and the gateway's frames keep it from being suspected.
+#[test]
+fn overdue_attempt_moves_to_a_gateway_that_reports_an_outage_but_gives_positions() {
+    let mut harness = Harness::connect(&["east", "west"], build_options());
+    let report_outage = |harness: &mut Harness, gateway| {
+        let credit = Credit { refusal: Some(Refusal::Unavailable), ..harness.initial_credit };
+        harness.core.handle_response(harness.now, gateway, Response::Credit(credit));
+        harness.execute_actions();
+    };
+    report_outage(&mut harness, FIRST);
+    harness.submit_call(0);
+    report_outage(&mut harness, SECOND);
+    for tag in 1..10 {
+        harness.advance_time_with_frames(300);
+        harness.submit_call(tag);
+        harness.finish_attempt(harness.attempts.len() - 1);
+    }
+    let attempts = harness.attempts.iter().filter(|attempt| attempt.id == b"id-0");
+    let routes = Vec::from_iter(attempts.map(|attempt| (attempt.time_ms, attempt.gateway)));
+    assert_eq!(routes, [(0, SECOND), (2100, FIRST)]);
+}
