@@ -81,6 +81,8 @@ It therefore lists the start marker after each append: one more request a second
 
 - The request first held the cluster file's epoch, and `--new-epoch` wrote it from the file as it was before the restore. Replicas ignored it and replayed from 0. The tests passed, because their
   replicas keep statements or met a pruned archive, and loaded after a restart. The first benchmark showed it.
+- A replica that started without a snapshot counted as empty, and replaced its statements by those of the checkpoints even if these lacked some. With pruned history that lost them.
+  An independent review found it. The load now looks at the directory, and removes the old snapshots only once it has read everything.
 - The statements' backfill took the positions of earlier checkpoints for a gap, and logged an error in each command.
 
 ## Not done

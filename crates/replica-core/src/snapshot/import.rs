@@ -63,14 +63,13 @@ pub struct SnapshotImport {
 }
 
 impl SnapshotImport {
-    /// Removes all snapshots of `store`. Ignores the fields of `manifest` that describe the chunks.
+    /// Ignores the fields of `manifest` that describe the chunks.
     pub fn new(store: SnapshotStore, manifest: SnapshotManifest) -> io::Result<SnapshotImport> {
         let chunk_bytes = store.options.chunk_bytes;
         let manifest =
             SnapshotManifest { state_bytes: 0, content_checksum: 0, chunk_bytes, ..manifest };
         let mut import =
             SnapshotImport { store, manifest, unwritten_state: Vec::new(), result_bytes: 0 };
-        import.store.retain_snapshots(&[])?;
         import.execute_task(DiskTask::CreateState(import.manifest.get_round()))?;
         Ok(import)
     }
@@ -90,7 +89,7 @@ impl SnapshotImport {
         Ok(())
     }
 
-    /// Makes the snapshot durable. Requires that it is of the order of `epoch`, and that independent processes
+    /// Replaces all other snapshots by this one. Requires that it is of the order of `epoch`, and that independent processes
     /// have computed it. Unless `is_index_replaced`, the history index keeps only its confirmed positions.
     pub fn commit_snapshot(mut self, epoch: u64, is_index_replaced: bool) -> io::Result<()> {
         self.write_chunks(self.unwritten_state.len())?;
@@ -104,6 +103,7 @@ impl SnapshotImport {
         }
         let (samples, confirmed_position) =
             (vec![manifest.to_sample()], manifest.order_point.position);
+        self.store.retain_snapshots(&[manifest.get_round()])?;
         let snapshot = Box::new(StoredSnapshot { manifest, complete_block_count });
         self.execute_task(DiskTask::Commit(snapshot, samples))?;
         // It follows the manifest, so that it never vouches for an earlier snapshot.

@@ -18,15 +18,14 @@ use lanecast_statements::confirm_imported_segments;
 use lanecast_storage::disk::{Disk, SystemDisk, sync_tree};
 
 /// Loads the last checkpoint of `chain`, whose segment is `segment`, into the replica's locked `directory`, in place of
-/// its snapshots. Requires that the checkpoint is of the order of the last epoch of `config`. Unless the replica
-/// `is_new`, it keeps its statements if the checkpoints lack some.
+/// its snapshots. Requires that the checkpoint is of the order of the last epoch of `config`. The replica
+/// keeps its statements if the checkpoints lack some.
 pub(super) async fn load_checkpoint(
     archive: &Archive,
     config: &ClusterConfig,
     node: &NodeConfig,
     (chain, segment): (&CheckpointChain, &Segment),
     directory: &Path,
-    is_new: bool,
 ) -> io::Result<()> {
     let checkpoint = chain.get_last();
     let store = SnapshotStore::open(Arc::new(SystemDisk), directory, config, Default::default())?;
@@ -41,8 +40,8 @@ pub(super) async fn load_checkpoint(
         }
     }
     let path = directory.join("statements");
-    let replaces_statements =
-        node.statements && (is_new || chain.as_slice().iter().all(has_statements));
+    let replaces_statements = node.statements
+        && (chain.as_slice().iter().all(has_statements) || !has_segment_file(&path)?);
     if replaces_statements {
         let (positions, parts) = select_statements(chain, node.statement_limit_mib);
         let temporary_path = path.with_extension("tmp");
@@ -78,6 +77,13 @@ fn iter_statement_parts(checkpoint: &Checkpoint) -> impl Iterator<Item = &Part> 
 
 fn has_statements(checkpoint: &Checkpoint) -> bool {
     iter_statement_parts(checkpoint).next().is_some()
+}
+
+/// Quarantined and rejected segments count too. Only the names of segments start with a digit.
+fn has_segment_file(directory: &Path) -> io::Result<bool> {
+    let names =
+        if directory.try_exists()? { SystemDisk.list_directory(directory)? } else { Vec::new() };
+    Ok(names.iter().any(|name| name.starts_with(|first: char| first.is_ascii_digit())))
 }
 
 /// Returns the positions and the statements of the newest checkpoints that together reach `limit_mib`, or of all.

@@ -29,7 +29,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 struct Request {
     sequence: u64,
     short_hash: u64,
-    /// Whether the replica has nothing that its peers or the archive lack.
+    /// Whether the replica has started without a snapshot. It may still have results and statements.
     is_new: bool,
 }
 
@@ -132,15 +132,7 @@ impl CheckpointLoader {
                     (checkpoint.number, checkpoint.position, Instant::now());
                 tracing::info!(number, %position, "loading a checkpoint");
                 let chain = archive.read_checkpoint_chain(config.cluster_id, checkpoint).await?;
-                load_checkpoint(
-                    &archive,
-                    config,
-                    node,
-                    (&chain, &segment),
-                    directory,
-                    request.is_new,
-                )
-                .await?;
+                load_checkpoint(&archive, config, node, (&chain, &segment), directory).await?;
                 tracing::info!(number, duration = ?start.elapsed(), "loaded a checkpoint");
             }
             Ok::<_, Box<dyn Error>>(())
