@@ -115,6 +115,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [The layout of a fleet, and its latency](fleet-layouts.md)
 - [The full-size run](full-size-run.md)
 - [Latency on hosts that withhold CPU time](fleet-latency.md)
+- [Leaders change without end on a starved fleet of five members](bug-full-size-churn.md)
 - [The cluster file in control records](configuration-records.md)
 
 ## Measurements

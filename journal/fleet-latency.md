@@ -44,7 +44,8 @@ Figures are p50; p99 in milliseconds, the mean of 8 seeds of 8 s. The worst regi
 | 5 | With that, transfers within a region, and groups | 48; 80 | 47; 79 | 71; 102 |
 
 **No timing rule that was tried lowers the p99 of three members.** A starved leader delays its own transactions, and a successor in another region costs as much. A starved follower in central can
-be replaced only by the far one. Five members have a spare for both, and that gains more than all rules together.
+be replaced only by the far one. Five members have a spare for both, and in the model that gains more than all rules together.
+**A full-size fleet contradicted it:** there the further bytes overloaded the starved machines, and [leaders changed without end](bug-full-size-churn.md).
 
 ## Options
 
@@ -81,7 +82,7 @@ The first run before was slower in all three cases, and had a failover in both w
 
 With five members on 33 machines, six nodes in west became degraded 0.23 to 0.27 s after they had received a lane, about 100 ms late, and five of them for `sending`. Each passed its lanes on, so the next one followed.
 TCP's slow start is the likely cause: a successor had other followers than its own lanes did. `init` now keeps a lane within two or three nodes per region. With an even number per region, a node has at most 5 peers, where it had 8 on that
-fleet. **Its effect on the cascade is not measured**, and the simulator has no slow start. A grace period for a new leader was not built: it would also delay the detection of a node whose link is too slow for its lanes.
+fleet. **The groups did not end such degradations**, and let one node inherit six lanes, in [the run at full size](bug-full-size-churn.md). The simulator has no slow start. A grace period for a new leader was not built: it would also delay the detection of a node whose link is too slow for its lanes.
 
 ## Not built
 
@@ -92,7 +93,7 @@ fleet. **Its effect on the cascade is not measured**, and the simulator has no s
 | A round length that follows the load | Rounds of 16 ms cut a machine's packets by a fifth, with no visible gain in [one run](fleet-layouts.md). |
 | Fewer packets from the lane role | Simulated with 18 nodes, a node writes per round 8 times to other lane nodes, 6.7 marks, and about 2 probes and announcements. The latter are the all-to-all traffic, and grow to about 4 with 33 nodes (derived). A machine sends 65 to 85 packets per round, so even heartbeats and probes together are under a tenth. |
 | Summaries to gateways first | An aggregator's step takes 0.1 ms. |
-| Five members as the default of `init` | They write and send 5/3 as much, which is waste on dedicated hosts. The [sizing guide](../docs/deployment.md#layout) states the choice. |
+| Five members as the default of `init` | They write and send 5/3 as much, and failed at full size. The [sizing guide](../docs/deployment.md#layout) keeps three. |
 
 ## Wrong guesses
 
