@@ -1,6 +1,6 @@
 # Leaders change without end on a starved fleet of five members
 
-**Open.** No test reproduces it yet. Everything here is from the logs and samples of one run; inferences are marked.
+**Open.** `hold_off_outlasts_a_moment_in_which_the_fleet_is_slow` in `crates/lane/src/health.rs` is an expected failure for its first cause. No test reproduces the whole. Everything here is from the logs and samples of one run; inferences are marked.
 
 ## The run
 
@@ -64,5 +64,6 @@ The reports have only each part's longest gap, so these are the times until the 
 ## What to try
 
 1. Reproduce it in the simulator: five members, and limits on the input of a quarter of the nodes. [The present model](fleet-latency.md#a-model) has no cost per byte, which is why it favoured five members.
-2. Suspend a hold-off's effect while the fleet is slow, instead of shortening it.
+2. Suspend a hold-off's effect while the fleet is slow, instead of shortening it. Keep the full end in `healthy_since`, and treat the node as healthy only once the fleet has been slow for 3 s without a break, and only for as long as that lasts.
+   A slow fleet then still recovers together, and a count that touches the limit for a moment releases nobody. Released nodes must still count toward that limit, or the release would end itself. This is not built or simulated.
 3. Limit the lanes that a node accepts, and let no degraded node's suspicion depose a leader.

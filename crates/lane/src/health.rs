@@ -179,3 +179,53 @@ impl Health {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::{ClusterConfig, HealthReport, NodeConfig, NodeId, Role};
+
+    use super::*;
+
+    /// Starts a hold-off of 9 s at second 4. Returns the second in which it ends, if one of two peers is degraded
+    /// in `slow_second`.
+    fn find_hold_off_end(slow_second: Option<u64>) -> Option<u64> {
+        let nodes = (1..=3).map(|id| NodeConfig {
+            id: NodeId(id),
+            roles: vec![Role::Lane],
+            ..Default::default()
+        });
+        let config = ClusterConfig {
+            nodes: nodes.collect(),
+            regions: vec![String::new()],
+            ..Default::default()
+        };
+        let (mut health, mut peers) =
+            (Health::new(Timestamp(0)), PeerMonitor::new(&config, Timestamp(0)));
+        peers.update_config(&config, &config.nodes[0]);
+        (0..20).find(|&second| {
+            let is_degraded = slow_second == Some(second);
+            peers.record_report(
+                NodeId(2),
+                HealthReport { is_degraded, ..Default::default() },
+                Duration::ZERO,
+            );
+            assert_eq!(peers.is_fleet_slow(), is_degraded);
+            let was_deposed = [0, 4].contains(&second);
+            health.record_tick(Timestamp(second * 1_000_000), &[], was_deposed, false, &peers);
+            second >= 4 && !health.is_degraded()
+        })
+    }
+
+    #[test]
+    fn second_degradation_triples_the_hold_off() {
+        assert_eq!(find_hold_off_end(None), Some(13));
+    }
+
+    /// An open bug: see `journal/bug-full-size-churn.md`.
+    #[test]
+    #[should_panic(expected = "the hold-off has ended in second=Some(8)")]
+    fn hold_off_outlasts_a_moment_in_which_the_fleet_is_slow() {
+        let second = find_hold_off_end(Some(5));
+        assert_eq!(second, Some(13), "the hold-off has ended in second={second:?}");
+    }
+}
