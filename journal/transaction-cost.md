@@ -40,6 +40,29 @@ Before the changes, the lane nodes took 1,230 mcores, the replicas 304 and the c
 
 [Sending results earlier](result-delay.md) costs about 20 mcores in gateways and 15 in clients while results are late, which is more than the gateways gained.
 
+## Together
+
+The same workload on the same kind of machine, at `40dcc181`. That commit also has the stage histograms, the jitter lookahead, dated IDs and the ledger's rule version 2. The host withheld CPU time in the first run of each commit.
+The generator was late in those, and in all but one run from 1.5 million on, so those latencies are diagnostic.
+
+| tx/s | Commit | Lane nodes, cores | Replicas | Clients | West's acknowledgement p50; p99 | Result p50; p99 |
+|---|---|---|---|---|---|---|
+| 1 million | `b23e195` | 13.8, 10.9, 9.9 | 3.3, 3.0, 2.8 | 5.9, 5.9, 5.1 | 77, 66, 65; 113, 78, 76 | 88, 74, 73; 256, 87, 86 |
+| | `40dcc181` | 12.6, 11.8, 11.1 | 3.4, 3.2, 3.0 | 6.1, 5.8, 5.4 | 82, 67, 66; 106, 79, 78 | 100, 69, 68; 313, 83, 84 |
+| 1.5 million | `b23e195` | 15.4, 14.5, 14.6 | 3.4, 4.1, 4.0 | 7.6, 7.1, 7.4 | 114, 85, 82; 1,123, 118, 119 | 1,560, 325, 306; 2,566, 694, 857 |
+| | `40dcc181` | 15.0, 15.4, 15.3 | 3.1, 4.0, 3.6 | 7.1, 7.1, 7.2 | 136, 89, 89; 1,177, 129, 120 | 2,392, 667, 1,288; 3,471, 1,311, 2,003 |
+| The same, replicas at nice 0 | `b23e195` | 14.2, 14.1, 13.8 | 4.3, 4.3, 4.1 | 6.8, 6.9, 6.8 | 155, 80, 75; 1,542, 105, 90 | 333, 89, 83; 1,656, 117, 102 |
+| | `40dcc181` | 14.9, 15.1, 15.1 | 4.7, 4.8, 4.6 | 6.9, 6.9, 6.8 | 155, 88, 90; 818, 114, 118 | 869, 100, 100; 1,609, 134, 134 |
+
+Offered 2.5 million, `b23e195` acknowledged 1.61, 1.95 and 2.17 million, and `40dcc181` 1.77, 1.93 and 1.97. No run had a violation.
+
+**The goals are missed.** In the two quiet pairs at 1 million, the nodes need 8 and 12% more than `b23e195`, not half. The replicas have recovered most of what columns cost them, and the lane nodes have not:
+the gateways are 12 to 15% above that commit. They were 9% above it before the earlier results and the histograms.
+
+**The replicas' priority is what loses the results at 1.5 million.** A replica that shares a machine with a lane node runs at nice 10, so that a replay does not delay acknowledgements. On a saturated machine it then gets
+0.65 of the 0.78 cores that it needs. After `renice`, the result's p99 was 134 ms, and the acknowledgements were no slower. The default is unchanged, because a replay at nice 0 was not measured, [then](feed-rate.md) or now.
+An unprivileged thread cannot raise its priority again, so the fix is to replay on a thread of its own, or to limit the replay's rate.
+
 ## Why the roofline is far away
 
 The roofline of 1.9 µs per transaction for all nodes assumes large frames and warm caches. Neither holds with 900 banks and rounds of 8 ms: the median bank has two postings in a frame.
