@@ -124,6 +124,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [The cost of a round](round-cost.md)
 - [The cost of a transaction and of a frame](transaction-cost.md)
 - [From the acknowledgement to the result](result-delay.md)
+- [Open: a persistent delay throttles the largest banks](bug-largest-bank-is-throttled.md)
 - [The replica's cost per transaction and per round](replica-cost.md)
 - [Many processes on one machine](many-processes.md)
 - [Peak load on separate machines](separate-machines.md)
