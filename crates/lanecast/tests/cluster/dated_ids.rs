@@ -9,17 +9,17 @@ use crate::expiry::{COMMAND, assert_too_old};
 use crate::http::api::{Api, build_transfer, select_field};
 use crate::support::*;
 
-const POLICY_COMMAND: &str = "set-id-policy business-date 1 2";
+pub const POLICY_COMMAND: &str = "set-id-policy business-date 1 2";
 /// [`COMMAND`] expires the first and keeps the second.
-const DATES: [&str; 2] = ["2023-12-31", "2024-01-01"];
+pub const DATES: [&str; 2] = ["2023-12-31", "2024-01-01"];
 
-fn add_date(posting: &Posting, date: &str) -> Posting {
+pub fn add_date(posting: &Posting, date: &str) -> Posting {
     let id = date.parse::<BusinessDate>().unwrap().scope_id(&posting.id);
     Posting { id: id.into(), ..posting.clone() }
 }
 
 /// Repeats each call that ends as `unknown`, as one does that met a restarted node and then a refusal.
-async fn fetch_statuses(cluster: &TestCluster, postings: &[Posting]) -> Vec<SubmitStatus> {
+pub async fn fetch_statuses(cluster: &TestCluster, postings: &[Posting]) -> Vec<SubmitStatus> {
     let mut statuses = vec![SubmitStatus::Unknown; postings.len()];
     wait_until("each posting has a definite status", async || {
         let indexes =

@@ -15,6 +15,7 @@ mod clearing;
 mod commands;
 mod corruption;
 mod credentials;
+mod dated_id_recovery;
 mod dated_ids;
 mod deduplication;
 mod disk_proofs;
