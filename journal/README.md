@@ -156,6 +156,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Review of changed tests](test-review.md)
 - [Review of the tests of commit times and of the clients' fixes](test-review-0.4.0-clocks-and-clients.md)
 - [Review of columns, replica kinds, sources and admission](test-review-0.4.0-columns.md)
+- [Review of the tests that changed with holds, dated IDs, shards and checkpoints](test-review-0.4.0-growth.md)
 - [Review of the jitter lookahead and the transfer within a region](test-review-0.4.0-lookahead.md)
 - [Review of the tests that changed with the reviewers' fixes](test-review-0.4.0-later-changes.md)
 - [Independent test of the restore manifest](test-review-0.4.0-restore.md)
