@@ -16,11 +16,19 @@ from random import Random
 
 from audit.checking.report import report_record
 from audit.faults.local_cluster import BANK_NAMES, LocalCluster
-from audit.faults.schedule import RESTORE_STEPS, STEPS, record_local_run
+from audit.faults.schedule import (
+    DEFAULT_STEPS,
+    RESTORE_STEPS,
+    STEPS,
+    UPGRADE_STEPS,
+    record_local_run,
+)
 from audit.record import Record, load_record, save_record
-from audit.recording.cluster import Cluster, record_procedure, wait_until_ready
+from audit.recording.cluster import Cluster, Timeouts, record_procedure, wait_until_ready
 from audit.recording.load import Load
 from audit.recording.phases import finish_recording, start_recording
+
+BULK_PROCEDURE_TIMEOUT_S = 240
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -36,10 +44,18 @@ def parse_arguments() -> argparse.Namespace:
     add(
         "--steps",
         nargs="+",
-        choices=[*STEPS, *RESTORE_STEPS],
+        choices=[DEFAULT_STEPS, *STEPS, *RESTORE_STEPS],
         metavar="STEP",
         help="run only these: %(choices)s",
     )
+    add("--next-binary", type=Path, metavar="FILE", help="upgrade to this next release")
+    add(
+        "--capacity-ratio",
+        type=float,
+        metavar="RATIO",
+        help="measure the capacity, and add a bulk load of this part of it",
+    )
+    add("--node-cpu-count", type=int, metavar="N", help="reserve this many CPUs for the nodes")
     add("--no-mounts", action="store_true", help="use no loop devices, even as root")
     add("--output-directory", type=Path, help="a new directory that keeps the record and the logs")
     add("--cluster", type=Path, metavar="FILE", help="use this running cluster; inject no faults")
@@ -51,11 +67,19 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("give either the binary or --check")
     if (arguments.cluster is None) != (arguments.duration is None):
         parser.error("--cluster and --duration require each other")
-    if arguments.cluster and arguments.steps:
-        parser.error("--steps cannot be used with --cluster")
+    for name in ("steps", "next_binary", "capacity_ratio", "node_cpu_count"):
+        if arguments.cluster and getattr(arguments, name):
+            parser.error(f"--{name.replace('_', '-')} cannot be used with --cluster")
+    if set(arguments.steps or ()) & set(UPGRADE_STEPS) and not arguments.next_binary:
+        parser.error(f"the steps {UPGRADE_STEPS} require --next-binary")
+    if arguments.capacity_ratio is not None and not 0 < arguments.capacity_ratio <= 1:
+        parser.error(f"--capacity-ratio must be in (0, 1], but is {arguments.capacity_ratio}")
+    cpu_count = len(os.sched_getaffinity(0))
+    if arguments.node_cpu_count is not None and not 0 < arguments.node_cpu_count < cpu_count:
+        parser.error(f"--node-cpu-count must be positive and below {cpu_count=}")
     if arguments.rate <= 0:
         parser.error(f"--rate must be positive, but is {arguments.rate}")
-    for path in (arguments.binary, arguments.cluster, arguments.check):
+    for path in (arguments.binary, arguments.next_binary, arguments.cluster, arguments.check):
         if path and not path.is_file():
             parser.error(f"{path} is not a file")
     if arguments.output_directory and arguments.output_directory.exists():
@@ -82,7 +106,16 @@ def record_new_cluster(arguments: argparse.Namespace, record: Record, directory:
         record.add_note("SKIPPED without mounts: rollback in place; a power loss is only a kill")
     with ExitStack() as cleanup, record_procedure(record, "a new cluster becomes ready"):
         local = LocalCluster(arguments.binary.resolve(), directory, has_images, cleanup)
-        record_local_run(local, record, arguments.seed, arguments.rate, arguments.steps)
+        local.next_binary = arguments.next_binary and arguments.next_binary.resolve()
+        if count := arguments.node_cpu_count:
+            os.sched_setaffinity(0, local.node_cpus[count:])
+            del local.node_cpus[count:]
+        if arguments.capacity_ratio:
+            Timeouts.procedure_s = BULK_PROCEDURE_TIMEOUT_S
+        step_names = arguments.steps or [DEFAULT_STEPS]
+        record_local_run(
+            local, record, arguments.seed, arguments.rate, step_names, arguments.capacity_ratio
+        )
 
 
 def run_audit(arguments: argparse.Namespace) -> int:

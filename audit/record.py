@@ -13,6 +13,9 @@ TransactionKey = tuple[int, str]
 OPERATOR_ID = 0
 FIRST_AUDITOR_ID = 4_000_000_000
 ACKNOWLEDGED_STATUSES = ("ordered", "duplicate")
+CONTROL_RECORD = "control_record"
+# The record has a dated ID as ID@DATE.
+DATE_SEPARATOR = "@"
 
 
 def encode_payload(fields: JsonObject) -> str:
@@ -23,6 +26,12 @@ def encode_payload(fields: JsonObject) -> str:
 def parse_time_ms(text: str | None) -> int | None:
     """Convert an RFC 3339 time to milliseconds since the Unix epoch."""
     return None if text is None else round(datetime.fromisoformat(text).timestamp() * 1000)
+
+
+def split_id(transaction_id: str) -> tuple[str, str | None]:
+    """Return the ID without its date, and the date."""
+    undated_id, _, date = transaction_id.partition(DATE_SEPARATOR)
+    return undated_id, date or None
 
 
 def can_read_all(client_id: int) -> bool:
@@ -42,6 +51,13 @@ class Row(NamedTuple):
     @property
     def key(self) -> TransactionKey:
         return self.client_id, self.transaction_id
+
+    @property
+    def is_from_cluster(self) -> bool:
+        """Whether it is a control record or the expiry of a hold, which no client submits."""
+        return self.client_id == OPERATOR_ID and (
+            self.result == CONTROL_RECORD or '"operation":"expire"' in self.payload
+        )
 
 
 @dataclass(kw_only=True)
@@ -83,7 +99,7 @@ class LookUp(Call):
 
 @dataclass(kw_only=True)
 class BalanceRead(Call):
-    """Each element of `balances` is [account, owner, balance, overdraft_limit]."""
+    """Each element of `balances` is [account, owner, balance, overdraft_limit, reserved]."""
 
     accounts: list[int] = field(repr=False)
     min_position: int | None
@@ -103,6 +119,8 @@ class Entry(NamedTuple):
     overdraft_limit: int | None
     client_id: int
     transaction_id: str
+    hold: int | None = None
+    hold_amount: int | None = None
 
 
 class StatementPage(NamedTuple):
@@ -189,6 +207,39 @@ class IdExpiry:
 
 
 @dataclass
+class DatePolicy:
+    """A `set-id-policy business-date` command. `end_s` is infinite unless it succeeded."""
+
+    client_id: int
+    start_s: float
+    end_s: float
+
+
+@dataclass
+class Finalization:
+    """An `upgrade finalize` of the next release. `end_s` is infinite unless it succeeded."""
+
+    start_s: float
+    end_s: float
+
+
+@dataclass
+class BulkSummary:
+    """The transactions of the bulk load, which are too many for `Record.order`.
+
+    They are checked as the order is read. Each element of `violations` is [rule name, evidence].
+    """
+
+    capacity_per_s: float
+    offered_per_s: float
+    median_answered_per_s: float
+    mean_answered_per_s: float
+    row_count: int
+    answer_count: int
+    violations: list[list[str]]
+
+
+@dataclass
 class Procedure:
     """A step that the documentation says will complete. `error` is None if it did."""
 
@@ -211,10 +262,13 @@ class Record:
     `restored_record` continues the run after a restore of the whole cluster. It begins with the
     attempts from before the backup, and has its own order.
     `unix_offset_s` converts the record's times to Unix times.
+    Delivery gaps are measured on the live subscriptions of the client `monitor_id`.
     """
 
     first_position: int = 0
     unix_offset_s: float = field(default_factory=lambda: time.time() - time.monotonic())
+    monitor_id: int = OPERATOR_ID
+    bulk_summary: BulkSummary | None = None
     epochs: list[Epoch] = field(default_factory=list)
     restored_record: "Record | None" = None
     order: list[Row] = field(default_factory=list)
@@ -227,9 +281,28 @@ class Record:
     faults: list[Fault] = field(default_factory=list)
     denials: list[Denial] = field(default_factory=list)
     id_expiries: list[IdExpiry] = field(default_factory=list)
+    date_policies: list[DatePolicy] = field(default_factory=list)
+    finalizations: list[Finalization] = field(default_factory=list)
     procedures: list[Procedure] = field(default_factory=list)
     divergences: list[str] = field(default_factory=list)
     notes: list[str] = field(default_factory=list)
+
+    @property
+    def end_position(self) -> int:
+        bulk_row_count = self.bulk_summary.row_count if self.bulk_summary else 0
+        return self.first_position + len(self.order) + bulk_row_count
+
+    def start_restored_record(self, submissions: list[Submission]) -> "Record":
+        self.restored_record = Record(
+            first_position=self.first_position,
+            unix_offset_s=self.unix_offset_s,
+            monitor_id=self.monitor_id,
+            submissions=submissions,
+            id_expiries=self.id_expiries,
+            date_policies=self.date_policies,
+            finalizations=self.finalizations,
+        )
+        return self.restored_record
 
     def add_note(self, note: str) -> None:
         if note not in self.notes:
@@ -247,6 +320,8 @@ def load_record(path: Path) -> Record:
 def _parse_record(fields: JsonObject) -> Record:
     if fields["restored_record"]:
         fields["restored_record"] = _parse_record(fields["restored_record"])
+    if fields["bulk_summary"]:
+        fields["bulk_summary"] = BulkSummary(**fields["bulk_summary"])
     fields["order"] = [Row(*row) for row in fields["order"]]
     for subscription in fields["subscriptions"]:
         subscription["rows"] = [Row(*row) for row in subscription["rows"]]
@@ -265,6 +340,8 @@ def _parse_record(fields: JsonObject) -> Record:
         "faults": Fault,
         "denials": Denial,
         "id_expiries": IdExpiry,
+        "date_policies": DatePolicy,
+        "finalizations": Finalization,
         "procedures": Procedure,
     }
     for name, entry_type in entry_types.items():

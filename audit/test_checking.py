@@ -1,21 +1,27 @@
 """Shows that the checks accept a valid record, and that each rule rejects a falsified one."""
 
+import json
 import tempfile
 import unittest
 from collections.abc import Callable
 from dataclasses import replace
+from math import inf
 from pathlib import Path
 from typing import Any
 
+from audit.checking.bulk import MEMO, BulkChecker, build_block, list_accounts
 from audit.checking.report import check_record
 from audit.checking.rules import Rule
 from audit.record import (
     FIRST_AUDITOR_ID,
     BalanceRead,
+    BulkSummary,
+    DatePolicy,
     Denial,
     Entry,
     Epoch,
     Fault,
+    Finalization,
     IdExpiry,
     JsonObject,
     LookUp,
@@ -94,6 +100,33 @@ ORDER = [
     Row(6, 0, "interest", INTEREST, "posted", 6200),
     Row(7, 2, "pay", TRANSFER, "account_not_owned", 7200),
 ]
+
+
+def build_later_rows() -> list[Row]:
+    """Return rows with holds, with dated IDs of client 2, and with an upgrade."""
+    hold = {"debit": 2, "credit": 1, "hold": 7}
+    reservation = build_payload("reserve", **hold, amount=700, timeout_ms=2500)
+    large_transfer = build_payload("transfer", debit=2, credit=1, amount=801)
+    control_record = encode_payload({"operation": None})
+    rows = [
+        (2, "a@2026-03-31", reservation, "posted"),
+        (2, "a@2026-04-01", large_transfer.replace("801", "53"), "overdraft_limit_exceeded"),
+        (1, "post", build_payload("post", **hold, amount=1), "posted"),
+        (2, "b@2026-03-31", reservation, "posted"),
+        (2, "c@2026-03-31", build_payload("void", **hold), "hold_not_expired"),
+        (1, "void", build_payload("void", **hold), "posted"),
+        (2, "d@2026-03-31", reservation.replace("2500", "1000"), "posted"),
+        (1, "late", build_payload("post", **hold, amount=1), "hold_expired"),
+        (0, "timer", build_payload("expire", **hold), "posted"),
+        (0, "control-record-1", control_record, "control_record"),
+        (0, "control-record-2", control_record, "control_record"),
+        (2, "e@2026-03-31", large_transfer, "invalid_amount"),
+    ]
+    return [Row(8 + index, *row, 20_200 + index * 1000) for index, row in enumerate(rows)]
+
+
+# These begin at position 8 and at 20 s.
+LATER_ROWS = build_later_rows()
 # Those of account 1.
 ENTRIES = [
     Entry(1, 1200, "opened", 0, 0, None, 500, 0, "open-1"),
@@ -131,19 +164,27 @@ def build_valid_record() -> Record:
 def build_unrestored_record() -> Record:
     redacted_row = ORDER[4]._replace(payload=build_payload("multi_transfer", legs=LEGS[:1]))
     # Interest of -3.5 and 2.5 is rounded to even.
-    balances = [[0, 0, 102, 500], [1, 1, -354, 500], [2, 2, 252, 500]]
+    balances = [[0, 0, 102, 500, 0], [1, 1, -354, 500, 0], [2, 2, 252, 500, 0]]
     balance_read = BalanceRead(
         **build_call(0, 8), accounts=[0, 1, 2], min_position=None, position=8, balances=balances
     )
     return Record(
         unix_offset_s=0,
-        order=list(ORDER),
+        order=ORDER + LATER_ROWS,
         submissions=[
             *(build_attempt(row, row.position, "ordered") for row in ORDER),
             build_attempt(ORDER[3], 8, "duplicate"),
             build_attempt(ORDER[3]._replace(payload=OVERDRAFT), 9, "conflict"),
             build_attempt(ORDER[3]._replace(transaction_id="refused"), 10, "unavailable"),
             build_attempt(ORDER[3]._replace(transaction_id=OLD_UUID), 11, "too_old"),
+            build_attempt(ORDER[7]._replace(transaction_id="pay@2026-03-31"), 15, "duplicate"),
+            build_attempt(ORDER[7]._replace(transaction_id="a"), 16, "invalid"),
+            build_attempt(ORDER[7]._replace(transaction_id="a@1969-12-31"), 17, "too_old"),
+            *(
+                build_attempt(row, row.position + 12, "ordered")
+                for row in LATER_ROWS
+                if not row.is_from_cluster
+            ),
         ],
         look_ups=[
             build_look_up("pay", 2, status="not_seen", as_of=3),
@@ -172,6 +213,8 @@ def build_unrestored_record() -> Record:
         ],
         denials=[Denial("client-2", 7.8, 12)],
         id_expiries=[IdExpiry(2, 9, 10)],
+        date_policies=[DatePolicy(2, 13, 14)],
+        finalizations=[Finalization(28.8, 30.8)],
         procedures=[Procedure("move", None)],
     )
 
@@ -210,6 +253,25 @@ def order_denied_attempt(record: Record) -> None:
     record.denials.append(Denial("client-1", 4.8, 5.8))
 
 
+def look_up_undated_id(record: Record) -> None:
+    call = build_call(2, 21)
+    record.look_ups.append(
+        LookUp(**call, owner_id=2, transaction_id="a", status="not_seen", as_of=9)
+    )
+
+
+def add_bulk_summary(**changes: Any) -> Falsification:
+    summary = replace(BulkSummary(200, 100, 95, 80, 0, 1, []), **changes)
+    return lambda record: setattr(record, "bulk_summary", summary)
+
+
+def remove_postings(text: str) -> Falsification:
+    def apply_removal(record: Record) -> None:
+        record.submissions = [a for a in record.submissions if text not in str(a)]
+
+    return apply_removal
+
+
 FALSIFICATIONS: list[tuple[Rule, Falsification]] = [
     (Rule.DURABILITY, lambda record: record.order.pop()),
     (Rule.DURABILITY, change_entry("submissions", 8, position=4)),
@@ -217,7 +279,37 @@ FALSIFICATIONS: list[tuple[Rule, Falsification]] = [
     (Rule.DENSE_ORDER, lambda record: record.order.pop(5)),
     (Rule.EQUAL_STATE, change_entry("state_samples", 1, value="bb")),
     (Rule.NO_DIVERGENCE, lambda record: record.divergences.append("a has halted")),
-    (Rule.AT_MOST_ONCE, lambda record: record.order.append(ORDER[7]._replace(position=8))),
+    (Rule.AT_MOST_ONCE, lambda record: record.order.append(ORDER[7]._replace(position=20))),
+    (Rule.AT_MOST_ONCE, change_entry("order", 9, transaction_id="pay@2026-03-31")),
+    (Rule.DURABILITY, change_entry("submissions", 12, position=8)),
+    (Rule.DATE_POLICY, change_entry("submissions", 12, status="invalid")),
+    (Rule.DATE_POLICY, change_entry("submissions", 13, transaction_id="pay")),
+    (Rule.DATE_POLICY, change_entry("submissions", 13, start_s=12, end_s=12.5)),
+    (Rule.DATE_POLICY, change_entry("date_policies", 0, start_s=5, end_s=6)),
+    (Rule.DATE_POLICY, change_entry("submissions", 15, start_s=12, end_s=12.5)),
+    (Rule.DATE_POLICY, look_up_undated_id),
+    (Rule.ID_EXPIRY, change_entry("submissions", 14, transaction_id="a@1970-01-01")),
+    (Rule.ID_EXPIRY, change_entry("submissions", 14, transaction_id="pay@1969-12-31")),
+    (Rule.ID_EXPIRY, change_entry("submissions", 14, status="duplicate")),
+    (Rule.HOLD_EXPIRY, lambda record: record.order.pop(16)),
+    (Rule.HOLD_EXPIRY, change_entry("order", 16, payload=LATER_ROWS[8].payload.replace("7", "8"))),
+    # The transfer ignores the reserved amount, the payer voids early, and the post is late.
+    (Rule.LEDGER_RESULT, change_entry("order", 9, result="posted")),
+    (Rule.LEDGER_RESULT, change_entry("order", 12, result="posted")),
+    (Rule.LEDGER_RESULT, change_entry("order", 15, result="posted")),
+    (Rule.LEDGER_RESULT, change_entry("order", 16, time_ms=27_199)),
+    (Rule.LEDGER_RESULT, change_entry("order", 19, result="overdraft_limit_exceeded")),
+    (Rule.BALANCE_VALUE, change_entry("balance_reads", 0, position=21)),
+    (Rule.STATEMENT_ENTRIES, change_last_statement_entry(hold=7)),
+    (Rule.ACTIVATION, lambda record: record.finalizations.clear()),
+    (Rule.ACTIVATION, lambda record: record.order.pop(17)),
+    (Rule.ACTIVATION, change_entry("finalizations", 0, start_s=31.6, end_s=32)),
+    (Rule.ACTIVATION, change_entry("finalizations", 0, start_s=25, end_s=26)),
+    (Rule.BULK_RATE, add_bulk_summary(median_answered_per_s=89)),
+    (Rule.COVERAGE, add_bulk_summary(answer_count=0)),
+    (Rule.DURABILITY, add_bulk_summary(violations=[["DURABILITY", "lost"]])),
+    (Rule.COVERAGE, remove_postings('"operation":"void"')),
+    (Rule.COVERAGE, remove_postings("@")),
     (Rule.NODE_RECOVERY_TIME, change_entry("faults", 0, end_s=9.6)),
     (Rule.NODE_RECOVERY_TIME, change_entry("faults", 0, nodes=["a"])),
     (Rule.REGION_RECOVERY_TIME, change_entry("faults", 1, start_s=-1.6)),
@@ -255,12 +347,13 @@ FALSIFICATIONS: list[tuple[Rule, Falsification]] = [
     (Rule.STATEMENT_ENTRIES, change_bounds(2, from_position=4, to_position=5)),
     (Rule.STATEMENT_BALANCE, change_last_page(opening_balance=-99, closing_balance=-353)),
     (Rule.STATEMENT_BALANCE, change_last_statement_entry(amount=-3)),
-    (Rule.STATEMENT_BALANCE, change_last_page(end_position=9)),
+    (Rule.STATEMENT_BALANCE, change_last_page(end_position=21)),
     (Rule.STATEMENT_BALANCE, change_entry("statement_reads", 0, pages=PAGES[::-1])),
     (Rule.LEDGER_RESULT, change_entry("order", 6, payload=TOO_FAR_INTEREST)),
     (Rule.LEDGER_RESULT, change_entry("order", 5, result="posted")),
     (Rule.STABLE_RESULT, change_entry("submissions", 8, result="same_account")),
     (Rule.BALANCE_VALUE, change_entry("balance_reads", 0, position=6)),
+    # It lacks the reserved amount.
     (Rule.BALANCE_VALUE, change_entry("balance_reads", 0, position=9)),
     (Rule.READ_RECENCY, change_entry("balance_reads", 0, position=7)),
     (Rule.READ_RECENCY, change_entry("balance_reads", 0, min_position=9)),
@@ -276,7 +369,7 @@ FALSIFICATIONS: list[tuple[Rule, Falsification]] = [
     (Rule.SUBSCRIPTION, lambda record: record.subscriptions[0].rows.reverse()),
     (Rule.SUBSCRIPTION, lambda record: record.subscriptions[0].rows.pop()),
     (Rule.SUBSCRIPTION, change_entry("subscriptions", 0, client_id=1)),
-    (Rule.SUBSCRIPTION, change_entry("subscriptions", 0, next_position=9)),
+    (Rule.SUBSCRIPTION, change_entry("subscriptions", 0, next_position=21)),
     (Rule.SUBSCRIPTION, change_entry("subscriptions", 1, rows=[*ORDER[2:5], *ORDER[6:]])),
     (Rule.DURABILITY, change_restored_entry("submissions", 8, position=4)),
     (Rule.NO_COPY_VOTE, change_restored_entry("faults", 4, start_s=6.8)),
@@ -326,3 +419,55 @@ class CheckingTest(unittest.TestCase):
             path = Path(directory) / "record.json"
             save_record(build_valid_record(), path)
             assert load_record(path) == build_valid_record()
+
+
+def find_bulk_rules(old_text: str, new_text: str) -> set[Rule]:
+    """Check two bulk rows, their answers and the balances, after one replacement in their text."""
+    balances = dict.fromkeys(list_accounts(5), 0)
+    order, answers = "", "line,transaction_id,status,position,result\n"
+    for index, (debit, credit, amount) in enumerate(build_block(5)[:2]):
+        row = {"position": index, "client_id": 5, "transaction_id": f"bulk-00{index}"}
+        row |= {"result": "posted", "operation": "transfer", "debit": debit, "credit": credit}
+        row |= {"amount": amount, "memo": MEMO, "time": ""}
+        order += json.dumps(row, separators=(",", ":")) + "\n"
+        answers += f"{index + 2},bulk-00{index},ordered,{index},posted\n"
+        balances[debit] -= amount
+        balances[credit] += amount
+    checker = BulkChecker({5: 200}, first_position=0)
+    for line in order.replace(old_text, new_text, 1).splitlines():
+        checker.check_line(line)
+    checker.check_answers(5, answers.replace(old_text, new_text).splitlines(keepends=True), inf)
+    checker.check_balances(balances)
+    return {violation.rule for violation in checker.violations}
+
+
+class BulkCheckingTest(unittest.TestCase):
+    def test_valid_rows_have_no_violation(self) -> None:
+        assert not find_bulk_rules("", "")
+
+    def test_each_falsification_violates_its_rule(self) -> None:
+        for rule, old_text, new_text in (
+            (Rule.DENSE_ORDER, '"position":1', '"position":2'),
+            (Rule.KNOWN_ORIGIN, '"client_id":5', '"client_id":6'),
+            (Rule.KNOWN_ORIGIN, '"bulk-000"', '"bulk-200"'),
+            (Rule.KNOWN_ORIGIN, "Settlement", "settlement"),
+            (Rule.BALANCE_VALUE, "Settlement", "settlement"),
+            (Rule.LEDGER_RESULT, '"posted"', '"overdraft_limit_exceeded"'),
+            (Rule.DURABILITY, '"bulk-000"', '"bulk-100"'),
+            (Rule.DURABILITY, "ordered,1", "ordered,0"),
+            (Rule.STABLE_RESULT, "1,posted", "1,overdraft_limit_exceeded"),
+            (Rule.VALID_STATUS, "ordered,1", "conflict,1"),
+        ):
+            with self.subTest(rule=rule.name, new_text=new_text):
+                assert rule in find_bulk_rules(old_text, new_text)
+
+    def test_repeated_row_violates_at_most_once(self) -> None:
+        debit, credit, amount = build_block(5)[0]
+        checker = BulkChecker({5: 1}, first_position=0)
+        for position in range(2):
+            checker.check_line(
+                f'{{"position":{position},"client_id":5,"transaction_id":"bulk-0","result":"posted",'
+                f'"operation":"transfer","debit":{debit},"credit":{credit},"amount":{amount},'
+                f'"memo":"{MEMO}","time":""}}'
+            )
+        assert [violation.rule for violation in checker.violations] == [Rule.AT_MOST_ONCE]

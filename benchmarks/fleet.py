@@ -1,6 +1,7 @@
 """Runs a workload on separate machines. `docs/workloads.md` is the manual."""
 
 import argparse
+import contextlib
 import gzip
 import json
 import shutil
@@ -17,6 +18,8 @@ from typing import Any
 NODE_PORT = 7400
 METRICS_ADDRESS = "127.0.0.1:9400"
 SAMPLE_INTERVAL_S = 5
+# A part is terminated this long before the nodes, so that it can still report their positions.
+PART_STOP_MARGIN_S = 3
 FAULT_ACTIONS = ("pause", "kill")
 Table = dict[str, Any]
 
@@ -53,6 +56,15 @@ def read_metrics() -> str:
         return f"# {error}"
 
 
+def read_threads(process: subprocess.Popen[bytes] | None) -> list[Table]:
+    """Returns the kernel's accounting of each thread of `process` that is still running."""
+    threads = []
+    for directory in Path(f"/proc/{process.pid}/task").glob("*") if process else ():
+        with contextlib.suppress(OSError):
+            threads.append({name: (directory / name).read_text() for name in ("stat", "schedstat")})
+    return threads
+
+
 class TrialRun:
     """This machine's share of one trial. Times are seconds from the start of the first phase."""
 
@@ -69,20 +81,22 @@ class TrialRun:
             phase["duration_s"] for phase in read_toml(self.workload_path)["phases"]
         )
         self.end_s = self.duration_s + self.trial["drain_s"]
+        self.process: subprocess.Popen[bytes] | None = None
 
     def wait_until(self, time_s: float) -> None:
         stop_event.wait(max(0, self.start_at + time_s - time.time()))
 
     def spawn_process(self, *arguments: str | Path) -> subprocess.Popen[bytes]:
         with (self.output_directory / "log.txt").open("a") as log:
-            return subprocess.Popen([self.binary, *arguments], stdout=log, stderr=log)
+            self.process = subprocess.Popen([self.binary, *arguments], stdout=log, stderr=log)
+        return self.process
 
     def spawn_bench(self, report_name: str, *arguments: str | Path) -> subprocess.Popen[bytes]:
         common = ("--start-at", str(self.start_at), "--report", self.output_directory / report_name)
         return self.spawn_process("bench", self.workload_path, *common, *arguments)
 
     def record_samples(self) -> None:
-        """Records the machine's counters throughout the phases, and its metrics 3 times."""
+        """Records the machine's counters throughout the phases; its metrics and threads 3 times."""
         times_s = range(0, int(self.duration_s) + 1, SAMPLE_INTERVAL_S)
         metrics_times_s = (*times_s[1:2], times_s[len(times_s) // 2], times_s[-1])
         samples = []
@@ -93,6 +107,8 @@ class TrialRun:
                     "time_s": time.time() - self.start_at,
                     "cpu": Path("/proc/stat").read_text().splitlines()[0],
                     "network": Path("/proc/net/dev").read_text(),
+                    "disks": Path("/proc/diskstats").read_text(),
+                    "threads": read_threads(self.process) if time_s in metrics_times_s else [],
                     "disk_used_bytes": shutil.disk_usage(self.data_directory).used,
                     "metrics": read_metrics() if time_s in metrics_times_s else "",
                 }
@@ -106,8 +122,9 @@ class TrialRun:
         self.wait_until(-self.trial["setup_s"] * 0.6)
         cluster_path = self.cluster_directory / "cluster.toml"
         process = self.spawn_bench("part.json", "--cluster", cluster_path, "--sums", "--part", part)
-        while process.poll() is None and time.time() < self.start_at + self.end_s:
-            if stop_event.wait(1):
+        stop_at = self.start_at + self.end_s - PART_STOP_MARGIN_S
+        while process.poll() is None and time.time() < stop_at:
+            if stop_event.wait(0.2):
                 break
         process.terminate()
         process.wait()

@@ -12,6 +12,9 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Lookahead, the round offset and idle ticks](round-timing.md)
 - [Slow nodes](slow-nodes.md)
 - [Moving members, and recovering a lost majority](member-moves.md)
+- [A move ends before a common voter is replaced](move-before-replacement.md)
+- [Followers relay requests across a cut](forward-relay.md)
+- [One spare rate per lane node](egress-budget.md)
 - [Catching up a member after trimming](member-installation.md)
 - [A commit time for each position](commit-time.md)
 - [Commit times from clocks that agree now](clock-agreement.md)
@@ -74,8 +77,10 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Fan-out trees](fan-out.md)
 - [Full and apply-only replicas](replica-kinds.md)
 - [Shards of the tails, and statements without memos](tail-shards.md)
+- [Subscribers at the peak rate](subscribers-at-peak.md)
 - [What limited the replicas' rate](feed-rate.md)
 - [Pull from any holder](pull-from-any-holder.md)
+- [Forwarders that send slowly](slow-forwarders.md)
 - [Latency while a replica or follower catches up](catch-up-latency.md)
 - [A replica that is down for 10 minutes](ten-minute-outage.md)
 
@@ -85,6 +90,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [One frame per client and round, and the CPU limit](client-cutoff.md)
 - [Admission by credit](credit.md)
 - [Admission by measured queue delay](queue-delay-admission.md)
+- [Admission by queues that are measured where they are](measured-queues.md)
 - [Fairness between banks](fairness.md)
 - [Overload](overload.md)
 - [Checksums for the remaining buffers of transactions and results](buffer-checksums.md)
@@ -114,7 +120,10 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Apply-only replicas on separate machines](apply-only-fleet.md)
 - [The layout of a fleet, and its latency](fleet-layouts.md)
 - [The full-size run](full-size-run.md)
+- [Where the time goes at full size](time-budget.md)
 - [Latency on hosts that withhold CPU time](fleet-latency.md)
+- [Starved machines: a model, and which member leads](starved-machines.md)
+- [Two starved members of one lane limit the cluster](bug-two-starved-members.md)
 - [Leaders change without end on a starved fleet of five members](bug-full-size-churn.md)
 - [The cluster file in control records](configuration-records.md)
 
@@ -123,8 +132,13 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Reaching 1 million transactions per second](peak-load.md)
 - [The cost of a round](round-cost.md)
 - [The cost of a transaction and of a frame](transaction-cost.md)
+- [The packets of a round](packets-per-round.md)
+- [The implementation of AES-GCM](cipher-implementation.md)
 - [From the acknowledgement to the result](result-delay.md)
-- [Open: a persistent delay throttles the largest banks](bug-largest-bank-is-throttled.md)
+- [A persistent delay throttled the largest banks](bug-largest-bank-is-throttled.md)
+- [Open: a leader's `busy` shrinks no window](bug-leader-refusals-shrink-no-window.md)
+- [The sources of a gateway's results](result-sources.md)
+- [What a replica costs per round, and its priority](replica-round-cost.md)
 - [The replica's cost per transaction and per round](replica-cost.md)
 - [Many processes on one machine](many-processes.md)
 - [Peak load on separate machines](separate-machines.md)
@@ -141,6 +155,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 
 - [Assumptions about the kernel and libraries](assumptions.md)
 - [Checks of 0.3.0 outside CI](checks-of-0.3.0.md)
+- [Checks of 0.4.0 outside CI](checks-of-0.4.0.md)
 - [CI's stages run side by side](ci-stages.md)
 - [Crate layout and message enums](crate-layout.md)
 - [End-to-end tests](end-to-end-tests.md)
@@ -157,6 +172,8 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Review of the tests of commit times and of the clients' fixes](test-review-0.4.0-clocks-and-clients.md)
 - [Review of columns, replica kinds, sources and admission](test-review-0.4.0-columns.md)
 - [Review of the tests that changed with holds, dated IDs, shards and checkpoints](test-review-0.4.0-growth.md)
+- [Attempts to break the late fixes of 0.4.0](test-review-0.4.0-late-fixes.md)
+- [Review of the changes to admission, links, fan-out and subscribers](test-review-0.4.0-fleet.md)
 - [Review of the jitter lookahead and the transfer within a region](test-review-0.4.0-lookahead.md)
 - [Review of the tests that changed with the reviewers' fixes](test-review-0.4.0-later-changes.md)
 - [Independent test of the restore manifest](test-review-0.4.0-restore.md)

@@ -77,6 +77,29 @@ It therefore lists the start marker after each append: one more request a second
 | A command `archive load` | Written, and deleted before it ran: the same risk, and a directory without a generation |
 | **The replica stores a head that the lanes have confirmed, restarts, and loads** | Chosen. `restore apply` stores the same request. |
 
+## A replica's own statements
+
+The load first replaced the directory if every checkpoint had statements, and otherwise imported nothing into one that had a segment. [A review](test-review-0.4.0-growth.md) suspected three faults of that choice.
+All three reproduced on real processes, in `tests/cluster/checkpoints/statements.rs`. Each needs a checkpoint from a cluster file without statements, such as a scheduler's old copy.
+
+| Case | Before | Now |
+|---|---|---|
+| The replicas load a checkpoint, and a prune to a later one without statements precedes their replay | **18,050 positions were lost** on all three | They keep them |
+| Their own segments end before the archive's start | A gap that a checkpoint could fill | Filled |
+| They have lost their snapshots and the file `confirmed` | No statements at all | Those of the checkpoints. Their own files stay quarantined until the operator renames them. |
+
+| Option | Verdict |
+|---|---|
+| Only let `prune` refuse a checkpoint without statements | A scheduler with an old cluster file prunes with that file too |
+| Keep the segments after the checkpoint, and replace the earlier ones | A third rule for one choice, which leaves the gap |
+| Release quarantined segments whose closing balances equal the checkpoint's | Another order of the same payments has the same balances |
+| **Insert the segments through the catalog, as a peer's** | Chosen. It removes a file only once verified ones cover it. |
+
+The load now reads the replica's own segments once, so that a damaged block does not count as a copy, and downloads only the checkpoints that they do not cover. It needs no second directory.
+Each insertion is linear in the number of segments; that was not measured at a day's size. `prune` got the refusal too, since it deletes the only backup of those statements.
+
+The first test of the loss passed without the fix. It waited for the log line of any load, and the replicas of a new cluster can load a checkpoint that is written in their first seconds, with a needless restart. It now counts the loads.
+
 ## What failed
 
 - The request first held the cluster file's epoch, and `--new-epoch` wrote it from the file as it was before the restore. Replicas ignored it and replayed from 0. The tests passed, because their
@@ -87,6 +110,7 @@ It therefore lists the start marker after each append: one more request a second
 
 ## Not done
 
+- A replica with a snapshot does not fill a gap in its statements from the checkpoints. The operator must remove its snapshots.
 - A replacement lane node still copies IDs from its peers. From a checkpoint, its index would be ahead of its empty log, and would lack records by a horizon that the log has not synced. Recovery assumes neither.
 - The simulator prunes under a running cluster, but has no restore from the archive. Process tests and the audit cover that; the archive's tests interrupt a prune and a rollback after every write.
 - `restore --to-position` was killed at ten times by hand, and each repetition succeeded. All ten fell before its first change to the archive. Nothing ran on separate machines, or with a power loss. S3 was run once by hand, on SeaweedFS.

@@ -1,6 +1,6 @@
 # Leaders change without end on a starved fleet of five members
 
-**Open.** `hold_off_outlasts_a_moment_in_which_the_fleet_is_slow` in `crates/lane/src/health.rs` is an expected failure for its first cause. No test reproduces the whole. Everything here is from the logs and samples of one run; inferences are marked.
+**Open for five members.** Its first cause is fixed, and [a model](starved-machines.md#the-churn) reproduces the whole, which no test does. Everything here is from the logs and samples of one run; inferences are marked.
 
 ## The run
 
@@ -32,7 +32,7 @@ Three members on the same fleet had 10 leader changes in 60 s, where this run ha
 |---|---|
 | The ID index | 11 degradations; no filter had moved to disk on four sampled nodes. Not the main cause. |
 | Trimming and snapshots | The rate of elections is level from the second minute on, 56 to 114 a minute. Not examined further. |
-| Feeds to lagging replicas | Not excluded. Three full replicas restored a peer's snapshot 27 to 34 times each, sources timed out 47,000 times, and the busiest lane machine sent 399 MB/s for 5 s. No metric divides a node's egress. |
+| Feeds to lagging replicas | Not excluded; their rate [now follows the lateness of appends](egress-budget.md). Three full replicas restored a peer's snapshot 27 to 34 times each, sources timed out 47,000 times, and the busiest lane machine sent 399 MB/s for 5 s. No metric divides a node's egress. |
 
 ## The gap of 3 s
 

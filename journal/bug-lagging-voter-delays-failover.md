@@ -20,3 +20,17 @@
 | Send faster while the lane still commits | It delays live traffic, and does not help if the crash comes just after the return. |
 
 The gaps of 2.5 s beside a stuttering node and 2.4 s beside a paused relay, in [one audit](promise-audit.md), have no isolated cause.
+
+## On separate machines
+
+36 lane nodes, 1.5 million tx/s, and all of west killed from 20 s to 80 s. Nothing was acknowledged for 13 s after the kill, and for 4 s after the return. Both gaps came from lanes 10, 23 and 30, which share
+east-11, central-11 and west-11. This is one run, read from logs and from samples 5 s apart; inferences are marked.
+
+| Time, s | Facts | Inference |
+|---|---|---|
+| Before 20 | East-11 had 2.6 of 4 cores stolen, and received 20 MB/s, where three lanes carry about 31. It was 0.5 s behind at 5 s. | It lacked about 190 MB at the kill. |
+| 20 to 34 | All 12 failovers took under 0.4 s. East-11, now the only follower, still received 17 to 20 MB/s. Central-11 resigned lane 30 twice, which then had no leader for 2 s each time. | The order waited for that backlog: this bug. |
+| 40 to 85 | The cluster acknowledged 0.4 to 1.7 million a second. Central-11 received 177 to 261 MB/s, and the others 16 to 72. | It refused what east-11 could not take, and clients sent it again and again. No metric tells the [append window](egress-budget.md#the-append-window) from the limit on pending bytes. |
+| 85 to 90 | Central-11 was 727 ms late. West-11, a minute behind, kept pushing its votes. Central-11 campaigned again each time, and transferred two lanes to east-11. | A lane with stalled commits sends every voter's backlog unpaced, also one that cannot help for a minute. That added to the lateness. |
+
+Not built: no vote for lateness from a member that is catching up; no pacing exemption for a voter that is further behind than the one that the lane waits for; gateways that stop forwarding to a lane that answers `busy`.

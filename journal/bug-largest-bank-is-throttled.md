@@ -1,4 +1,7 @@
-# Open: a delay that no window can shorten throttles the largest banks
+# A delay that no window could shorten throttled the largest banks
+
+**Fixed** by [measuring the queues where they are](measured-queues.md), which also has what became of the proposal below. The tests are `admission::rounds_that_stay_late_throttle_no_bank` and
+`admission::bursts_of_late_rounds_leave_no_backlog`. The rest of this entry describes the design before it.
 
 ## Symptom
 
@@ -37,11 +40,11 @@ All gateways get the same window, so it binds only at those with the largest ban
 
 Whether those banks could shorten the delay was not tested. [The stages](fleet-latency.md) suggest that they mostly cannot: the time is in the wait for the slowest lane, and is also there at 50,000 tx/s. It does grow with the load.
 
-## Proposed, not built
+## The proposal
 
 Measure the queue where it is, in place of subtracting a minimum from the whole latency. A leader knows how long a request waited for it, and how long its lane's entries take to commit. The gateway would limit what it has in flight per leader
 by that delay, and leave out the time from the lane's commit to the summary, which other lanes cause. A starved node then slows its own lanes' share, until it gives them up. A fixed bound on memory covers a stalled order.
 
 This would replace the total window's base and its drains. The risk is an overload of the aggregators, which only the omitted time shows.
 
-First reproduce it in the simulator: skewed banks below the capacity, and a quarter of the lane nodes stopping so that the median excess is 100 to 120 ms. No test covers this yet.
+First reproduce it in the simulator: skewed banks below the capacity, and a quarter of the lane nodes stopping so that the median excess is 100 to 120 ms.

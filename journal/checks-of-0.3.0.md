@@ -6,7 +6,7 @@ All but the benchmarks ran on a machine that was busy with other tests.
 |---|---|---|
 | [A record of clients' requests](runs/promise-record.md), with the checker of a model that wrote none of the fixes | `5164c65` | No violation. The scenario with five members ended with the EIO below, and [was repeated alone](runs/promise-record-five-members.md). |
 | The audit, with the new seeds 41, 42 and 47 | `5164c65` | All pass |
-| That model's runs of over 12 minutes, with 256 lanes, and with diverging replicas | `708e53c` | No lost, moved or doubled transaction. Two open bugs: [wrong archived results](bugs/isolated-writer-archives-wrong-results.md), and [an outage](bug-cut-blocks-bank-outside-home-region.md). |
+| That model's runs of over 12 minutes, with 256 lanes, and with diverging replicas | `708e53c` | No lost, moved or doubled transaction. Two open bugs: [wrong archived results](bugs/isolated-writer-archives-wrong-results.md), and [an outage](bugs/cut-blocks-bank-outside-home-region.md). |
 | Another model's record, with five members and trimmed logs, in runs of up to 16 minutes | `4cd0bdd` | No loss, duplicate or wrong answer. With `failure_timeout_ms = 1000`, one call took 2.34 s, which 24 further faults did not repeat. |
 | The audit's restore from the archive, 25 times; its cold restore, 14 times | `708e53c`; `00f2608` | All pass |
 | The 75 reproductions of the bugs of 0.2.0, on 2 CPUs each instead of 4 | `5164c65` | 70 pass; see below |

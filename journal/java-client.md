@@ -30,8 +30,11 @@ their factories are conveniences.
   raises the small postings in flight from 65,536 to about 100,000. The guess that this window limited the rate was not confirmed: see below.
 - The class of an exception does not prove that a request was not sent, since the JDK can repeat one by itself. A posting is `unavailable` only if the HTTP client never took its body.
 
-**Open:** a node names only the first invalid posting of a batch, and submits none, so each costs one request with the rest of the batch. 40,000 transfers of which half were invalid took 28 s
-with a debug build. Smaller requests would still take one round trip each; the node needs an option to answer `invalid` per posting.
+**Invalid postings.** A node named only the first invalid posting of a batch, so each cost one request with the rest of the batch. Of 100,000 transfers with 90,000 invalid ones, valid ones timed out after 60 s.
+The refusal now lists all, and that test takes 2.2 s with a debug build. An option to answer `invalid` per posting would save the second request. It was rejected: an invalid posting may have no ID for its outcome,
+a node of 0.3.0 would refuse the option, and the list also helps callers that want all or nothing.
+
+A separate check submitted all 15 operations through Python, CSV, JSON lines, HTTP and Java: 140 postings. It compared three banks' tails and 240 statement reads through four interfaces with the expected readers, and found no difference.
 
 The example's test fails if the reversal after a restore is removed.
 
@@ -48,6 +51,8 @@ emulated regions, data in memory) shared **4 virtual cores**. Times include the 
 | Alternating with those; 100,000 in flight | 6 million | 171,000; 124,000; 140,000 | 8.5 to 10.4 µs |
 | The final client, at a load average of 26 on 32 cores | 10 million | 305,000; 307,000; 305,000 | 4.5 µs |
 | The same | 1 million | 121,000 | 26 µs |
+| An independent repetition, at a load average of 130 to 140 | 6 million | 192,000; 164,000; 182,000 | 5.8 to 7.0 µs |
+| The same, at 43 to 54 | 10 million | 353,000; 241,000; 194,000 | 3.9 to 6.0 µs |
 
 The HTTP node's process took 3.1 µs per payment in the runs of 10 million, of which 0.6 µs is its replica; all processes together used 3.6 of the 4 cores.
 In a short run the JVM's hottest method is AES in counter mode, probably before it gets its intrinsic.

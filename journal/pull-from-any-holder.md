@@ -60,7 +60,7 @@ A request for exactly the overdue entries, and no later ones, was not built: eac
 
 Forwarders that send slowly, beside others that can send only three times the stream, delay replicas by 1.4 s (`forwarders_that_send_slowly_delay_no_other_replica_on_limited_links`). They answer probes
 as holders, and pass a trial while few consumers use them. A route has only three forwarders, which may also be too few; that was not isolated.
-The delay depends on the random sequence: after unrelated changes of timing, seed 1 had 92 ms and seed 2 had 1,059, and one run with unlimited links had 731. The expected failure therefore tries twelve seeds.
+The delay depends on the random sequence: after unrelated changes of timing, seed 1 had 92 ms and seed 2 had 1,059, and one run with unlimited links had 731. [The cause was found later](slow-forwarders.md).
 
 ## A bug that this uncovered
 

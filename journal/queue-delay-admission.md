@@ -1,5 +1,7 @@
 # Admission by measured queue delay
 
+[Measured queues](measured-queues.md) have replaced this design, and contradict its conclusion that the two aims conflict in the simulator.
+
 ## Problem
 
 The gateway [inferred floods](credit.md) from a usual latency, and exempted a bank by its [usual rate](bugs/backlog-counts-as-flood.md). The total window's target came from the

@@ -20,10 +20,13 @@ A model-made review of `9aa249ba..c75f344e`, by reading only. No test was run.
 | `doc_examples.rs`, `restart.rs`, `monitoring.rs`, `statements.rs`, `report/subscribers.rs`, the other changed assertions | As strict | Moved code, renames and more cases |
 | Two samples of `node-3.txt` | Accepted | New fields in the unreleased wire version 3 |
 
+Since then, the fuzz checks and `schedule.rs` run under both rule versions, and the statements' orders without holds under version 1. `higher_limit_…` bounds the reads directly after the start and after one step per partition,
+and `disk_filter_is_removed_once_it_covers_no_run` is new.
+
 ## Statements in the load of a checkpoint (`90d18e8a`)
 
 The load no longer deletes the only copy of a pruned statement: it replaces the segments only if every checkpoint has statements, and only after it has read and synced those.
-These cases remain. None was reproduced.
+These cases remained. All were [reproduced and fixed](archive-checkpoints.md#a-replicas-own-statements) later.
 
 | Case | Effect |
 |---|---|

@@ -25,6 +25,17 @@ DIRECTORY = Path(__file__).resolve().parent
 CPU_COUNT_PER_SCRIPT = 4
 TIMEOUT_S = 300
 BUG_EXIT_CODE = 1
+# These take a minute or more, or need arguments. Run them directly.
+MANUAL_NAMES = {
+    "clients/damaged_memory_under_load",
+    "operations/apply_only_replicas_fail_while_lanes_trim",
+    "operations/archive_restores_id_policies",
+    "operations/elections_after_rollbacks_and_reboots",
+    "operations/overdue_calls_with_degraded_gateways",
+    "operations/recovery_from_index_beside_stalled_log",
+    "operations/retries_with_cached_id_filters",
+    "operations/snapshot_downloads_outlast_leases",
+}
 
 
 @dataclass(frozen=True)
@@ -78,7 +89,7 @@ def main() -> int:
     with (DIRECTORY / "open-bugs.toml").open("rb") as file:
         bugs = {name: OpenBug(**fields) for name, fields in tomllib.load(file).items()}
     paths = (path for path in DIRECTORY.glob("*/*.py") if not path.stem.endswith("harness"))
-    names = {f"{path.parent.name}/{path.stem}" for path in paths}
+    names = {f"{path.parent.name}/{path.stem}" for path in paths} - MANUAL_NAMES
     if missing_names := sorted(bugs.keys() - names):
         parser.error(f"open-bugs.toml names scripts that do not exist: {missing_names}")
     # The order of open-bugs.toml has the longest scripts first.

@@ -12,7 +12,7 @@ INFORMATIVE_LOOK_UP_STATUSES = ("final", "pending", "not_seen")
 def check_permissions(history: History) -> Iterator[Violation]:
     record = history.record
     for read in record.balance_reads:
-        owners = {owner for _, owner, _, _ in read.balances}
+        owners = {owner for _, owner, *_ in read.balances}
         if owners != {read.client_id} and not can_read_all(read.client_id):
             yield Violation(Rule.PERMISSION, f"{owners=}: {read}")
     for look_up in record.look_ups:
@@ -45,13 +45,13 @@ def check_denials(history: History) -> Iterator[Violation]:
             if _is_denied(call, denial):
                 yield Violation(Rule.DENIAL, f"{call} during {denial}")
         for key in {attempt.key for attempt in record.submissions if _is_denied(attempt, denial)}:
-            attempts = history.attempts_by_key[key]
+            attempts = history.attempts_by_key[history.resolve_key(key)]
             if key in history.rows_by_key and all(_is_denied(a, denial) for a in attempts):
                 yield Violation(Rule.DENIAL, f"{attempts} was ordered despite {denial}")
         for subscription in record.subscriptions:
             if subscription.credentials != denial.credentials:
                 continue
             for row, arrival_s in zip(subscription.rows, subscription.arrival_times_s, strict=True):
-                submission_s = history.get_first_submission_time(row.key)
+                submission_s = history.get_creation_time(row)
                 if denial.start_s < submission_s and arrival_s < denial.end_s:
                     yield Violation(Rule.DENIAL, f"{subscription} got {row} during {denial}")

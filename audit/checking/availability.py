@@ -6,7 +6,7 @@ from math import inf
 
 from audit.checking.history import History
 from audit.checking.rules import Rule, Violation
-from audit.record import OPERATOR_ID, Fault, Record
+from audit.record import Fault, Record, split_id
 
 DELIVERY_GAP_MAX_S = 2.0
 RECOVERY_TIME_RULE_NAMES = (Rule.NODE_RECOVERY_TIME.name, Rule.REGION_RECOVERY_TIME.name)
@@ -15,10 +15,10 @@ OUTAGE_RULES = (Rule.NO_MAJORITY, Rule.LOST_DISK, Rule.NO_COPY_VOTE)
 
 
 def collect_arrival_times(record: Record) -> dict[str, list[float]]:
-    """Return, by endpoint, when the operator's live subscribers received rows."""
+    """Return, by endpoint, when the live subscribers of `record.monitor_id` received rows."""
     times_by_endpoint: dict[str, list[float]] = {}
     for subscription in record.subscriptions:
-        if subscription.client_id == OPERATOR_ID and subscription.is_live:
+        if subscription.client_id == record.monitor_id and subscription.is_live:
             times_s = times_by_endpoint.setdefault(subscription.endpoint, [])
             times_s.extend(subscription.arrival_times_s)
     return times_by_endpoint
@@ -81,6 +81,12 @@ def find_missing_answers(record: Record) -> Iterator[str]:
     statuses |= {call.status for call in record.look_ups}
     for status in sorted({"ordered", "duplicate", "conflict", "final", "not_seen"} - statuses):
         yield f"no answer has {status=}"
+    posted_attempts = [attempt for attempt in record.submissions if attempt.result == "posted"]
+    for name in ("reserve", "post", "void"):
+        if not any(f'"operation":"{name}"' in attempt.payload for attempt in posted_attempts):
+            yield f"no {name} is posted"
+    if record.date_policies and not any(split_id(a.transaction_id)[1] for a in posted_attempts):
+        yield "no dated ID is posted"
     if not record.balance_reads:
         yield "no balance was read"
     if not any(page.entries for read in record.statement_reads for page in read.pages):

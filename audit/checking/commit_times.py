@@ -3,11 +3,8 @@
 from collections.abc import Iterator
 from math import inf
 
-from audit.checking.history import History
+from audit.checking.history import CLOCK_ERROR_MAX_S, History
 from audit.checking.rules import Rule, Violation
-
-# The error that the nodes' clocks, and their estimates of each other's, may have.
-CLOCK_ERROR_MAX_S = 0.25
 
 
 def check_commit_times(history: History) -> Iterator[Violation]:
@@ -19,7 +16,7 @@ def check_commit_times(history: History) -> Iterator[Violation]:
             continue
         previous_time_ms = row.time_ms
         commit_s = row.time_ms / 1000 - history.record.unix_offset_s
-        submission_s = history.get_first_submission_time(row.key)
+        submission_s = history.get_creation_time(row)
         attempts = history.attempts_by_key[row.key]
         answer_s = min((a.end_s for a in attempts if a.position is not None), default=inf)
         if not submission_s - CLOCK_ERROR_MAX_S <= commit_s <= answer_s + CLOCK_ERROR_MAX_S:

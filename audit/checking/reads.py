@@ -17,27 +17,36 @@ def check_replay(history: History) -> Iterator[Violation]:
     record = history.record
     ledger = Ledger()
     rows_by_bank: dict[int, list[Row]] = defaultdict(list)
-    reads_by_position: dict[int, list[BalanceRead]] = defaultdict(list)
-    for read in record.balance_reads:
-        reads_by_position[read.position].append(read)
+    reads = sorted(record.balance_reads, key=lambda read: -read.position)
     for row in record.order:
+        yield from _check_balances(ledger, reads, row.position)
+        if row.is_from_cluster and not ledger.can_submit_itself(row):
+            yield Violation(Rule.HOLD_EXPIRY, f"no such hold was reserved: {row}")
         expected_result = ledger.apply_row(row)
         if row.result != expected_result:
             yield Violation(Rule.LEDGER_RESULT, f"{expected_result=}: {row}")
         for client_id, view in ledger.build_bank_views(row).items():
             rows_by_bank[client_id].append(view)
-        for read in reads_by_position.pop(row.position + 1, []):
-            expected_balances = map(ledger.get_account, read.accounts)
-            for expected, actual in zip_longest(expected_balances, read.balances):
-                if expected != actual:
-                    yield Violation(Rule.BALANCE_VALUE, f"{expected=}, {actual=}: {read}")
-    for reads in reads_by_position.values():
-        yield Violation(Rule.BALANCE_VALUE, f"position is outside the order: {reads[0]}")
+    yield from _check_balances(ledger, reads, history.end_position)
+    for read in reads:
+        yield Violation(Rule.BALANCE_VALUE, f"position is outside the order: {read}")
+    for key, hold in ledger.open_holds.items():
+        yield Violation(Rule.HOLD_EXPIRY, f"still open: {key=}, {hold}")
     for subscription in record.subscriptions:
         client_id = subscription.client_id
         visible_rows = record.order if can_read_all(client_id) else rows_by_bank[client_id]
         yield from _check_subscription(subscription, visible_rows, history.end_position)
     yield from check_statements(history, ledger)
+
+
+def _check_balances(ledger: Ledger, reads: list[BalanceRead], position: int) -> Iterator[Violation]:
+    """Remove and check the reads through `position`. `reads` is in descending order."""
+    while reads and reads[-1].position <= position:
+        read = reads.pop()
+        expected_balances = map(ledger.get_account, read.accounts)
+        for expected, actual in zip_longest(expected_balances, read.balances):
+            if expected != actual:
+                yield Violation(Rule.BALANCE_VALUE, f"{expected=}, {actual=}: {read}")
 
 
 def _check_subscription(
@@ -72,7 +81,7 @@ def check_recency(history: History) -> Iterator[Violation]:
 
 def check_look_ups(history: History) -> Iterator[Violation]:
     for look_up in history.record.look_ups:
-        key = look_up.owner_id, look_up.transaction_id
+        key = history.resolve_key((look_up.owner_id, look_up.transaction_id))
         row = history.rows_by_key.get(key)
         if look_up.status == "final":
             if not (

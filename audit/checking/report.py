@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable
 
-from audit.checking import access, availability, commit_times, order, reads, restores
+from audit.checking import access, availability, bulk, commit_times, order, reads, restores
 from audit.checking.history import History
 from audit.checking.rules import TIMING_RULES, Rule, Violation
 from audit.record import Record
@@ -22,9 +22,11 @@ def check_record(record: Record) -> list[Violation]:
         availability.check_lost_majorities,
         availability.check_completion,
         availability.check_coverage,
+        bulk.check_bulk_summary,
     ]
     if record.order:
         checks += [order.check_order, order.check_origins, order.check_statuses]
+        checks += [order.check_date_policies, order.check_activations]
         checks += [reads.check_replay, reads.check_look_ups, commit_times.check_commit_times]
         checks += [restores.check_restore_errors, restores.check_restored_record]
     history = History(record)
@@ -44,6 +46,13 @@ def _print_counts(label: str, values: Iterable[str]) -> None:
 def report_record(record: Record) -> int:
     """Print what `record` covers and each rule's verdict. Return the exit code."""
     _print_counts("Positions", (row.result for row in record.order))
+    if summary := record.bulk_summary:
+        print(
+            f"Bulk load: {summary.row_count} further positions and {summary.answer_count} answers; "
+            f"per second a capacity of {summary.capacity_per_s:.0f}, "
+            f"{summary.offered_per_s:.0f} offered, and answers with a median of "
+            f"{summary.median_answered_per_s:.0f} and a mean of {summary.mean_answered_per_s:.0f}"
+        )
     _print_counts("Attempts", (attempt.status for attempt in record.submissions))
     _print_counts("Lookups", (look_up.status for look_up in record.look_ups))
     row_count = sum(len(subscription.rows) for subscription in record.subscriptions)
@@ -91,6 +100,12 @@ def _find_untested_rules(record: Record) -> set[Rule]:
         rules.add(Rule.DENIAL)
     if not record.id_expiries:
         rules.add(Rule.ID_EXPIRY)
+    if not record.date_policies:
+        rules.add(Rule.DATE_POLICY)
+    if not record.finalizations:
+        rules.add(Rule.ACTIVATION)
+    if not record.bulk_summary:
+        rules.add(Rule.BULK_RATE)
     if not record.restored_record:
         rules |= {Rule.RESTORED_PREFIX, Rule.RESUMPTION}
     restored_faults = record.restored_record.faults if record.restored_record else []

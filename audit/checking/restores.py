@@ -33,8 +33,12 @@ def check_restored_record(history: History) -> Iterator[Violation]:
         return
     epoch = record.epochs[-1]
     # The archive continues beyond the earlier record, whose order was read before the last load.
-    row_count = max(0, min(epoch.first_position, history.end_position) - record.first_position)
-    for expected, actual in zip_longest(history.record.order[:row_count], record.order[:row_count]):
+    end_position = min(epoch.first_position, history.end_position)
+    prefixes = (
+        [row for row in order if row.position < end_position]
+        for order in (history.record.order, record.order)
+    )
+    for expected, actual in zip_longest(*prefixes):
         if expected != actual:
             yield Violation(Rule.RESTORED_PREFIX, f"{expected=}, {actual=}, {epoch}")
             break

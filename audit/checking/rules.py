@@ -22,7 +22,10 @@ class Rule(Enum):
     REFUSAL_STATUS = "Statuses: a refused attempt is never recorded"
     VALID_STATUS = "Statuses: a valid request gets a documented status other than `invalid`"
     KNOWN_ORIGIN = "Order: every transaction was submitted by its client"
-    ID_EXPIRY = "Expiry: exactly the UUIDv7 IDs below the horizon are refused"
+    ID_EXPIRY = "Expiry: exactly the UUIDv7 IDs and dated IDs below the horizon are refused"
+    DATE_POLICY = "Dates: a new ID needs one exactly after its bank has got the policy"
+    HOLD_EXPIRY = "Holds: the cluster expires only reserved holds, and none stays open"
+    ACTIVATION = "Upgrades: `finalize` activates each version once, while it runs"
     MONOTONIC_TIME = "Commit times: each position has one, and it never decreases"
     EQUAL_TIME = "Commit times: every subscription and lookup has the time that is in the order"
     ACCURATE_TIME = "Commit times: each is between the submission and the acknowledgement"
@@ -42,6 +45,7 @@ class Rule(Enum):
     DENIAL = "Access: suspended or revoked credentials neither read nor write"
     COMPLETION = "P7, P8, operations: recoveries and operator procedures complete"
     COVERAGE = "Audit: the record has answers of every kind"
+    BULK_RATE = "Audit: in most seconds, the bulk load is answered at 90% of its rate or more"
 
 
 TIMING_RULES = (Rule.NODE_RECOVERY_TIME, Rule.PROMPT_REFUSAL, Rule.REGION_RECOVERY_TIME)

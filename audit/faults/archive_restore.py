@@ -1,4 +1,4 @@
-"""The loss of every disk under load, and a restore from a checkpoint of the archive."""
+"""The loss of every disk under load, and a restore from the archive."""
 
 import json
 import time
@@ -16,20 +16,24 @@ LOAD_DURATION_S = 3
 
 
 def restore_from_archive(context: Context, rate: float) -> Recorder:
+    return _lose_and_restore_disks(context, rate, has_checkpoint=False)
+
+
+def restore_from_checkpoint(context: Context, rate: float) -> Recorder:
+    return _lose_and_restore_disks(context, rate, has_checkpoint=True)
+
+
+def _lose_and_restore_disks(context: Context, rate: float, *, has_checkpoint: bool) -> Recorder:
     """Requires that the load has ended, and that the record has its final order."""
     local, old_record = context.local, context.recorder.record
-    record = old_record.restored_record = Record(
-        first_position=old_record.first_position,
-        unix_offset_s=old_record.unix_offset_s,
-        submissions=list(old_record.submissions),
-        id_expiries=old_record.id_expiries,
-    )
+    record = old_record.start_restored_record(list(old_record.submissions))
     context = replace(context, recorder=replace(context.recorder, record=record))
     names = list(local.cluster.read_nodes())
     old_epoch = local.cluster.read_current_epoch()
     with Load(context.recorder, context.rng) as load:
         load.start_all_clients(rate)
-        local.cluster.run_until_success("archive", "checkpoint")
+        if has_checkpoint:
+            context.run_operator_command("archive", "checkpoint")
         time.sleep(LOAD_DURATION_S)
         load.request_stop()
         local.kill_nodes(names)
@@ -45,6 +49,10 @@ def restore_from_archive(context: Context, rate: float) -> Recorder:
         resume_old_subscriptions(context.recorder, old_epoch, old_end_position)
         context.wait_for_coverage()
     read_whole_statements(context.recorder, context.rng)
+    logs = {name: local.read_log(name) for name in local.cluster.read_nodes("replica")}
+    loading_names = [name for name, log in logs.items() if "loading a checkpoint" in log]
+    if bool(loading_names) != has_checkpoint:
+        raise ProcedureError(f"{loading_names=} with {has_checkpoint=}")
     return context.recorder
 
 

@@ -7,7 +7,7 @@ from math import inf
 
 from audit.faults.context import Context
 from audit.faults.local_cluster import BANK_NAMES
-from audit.record import OPERATOR_ID, Denial, IdExpiry
+from audit.record import OPERATOR_ID, DatePolicy, Denial, IdExpiry
 from audit.recording.cluster import parse_json_lines, record_hashes
 from audit.recording.load import Load
 from audit.recording.postings import EXPIRY_HORIZON_MS
@@ -21,8 +21,26 @@ def _change_access(context: Context, *arguments: str) -> None:
     context.wait_for_revision()
 
 
+def _choose_bank(context: Context) -> str:
+    """The subscriptions on which delivery gaps are measured must stay open."""
+    cluster, monitor_id = context.local.cluster, context.recorder.record.monitor_id
+    names = [name for name in BANK_NAMES if cluster.load_identity(name).client_id != monitor_id]
+    return context.rng.choice(names)
+
+
+def set_date_policy(context: Context) -> None:
+    """The banks add dates as the command starts, so payments of both forms race with it."""
+    client_ids = context.recorder.generator.dating_client_ids
+    policies = [DatePolicy(client_id, time.monotonic(), inf) for client_id in client_ids]
+    context.recorder.record.date_policies += policies
+    context.recorder.generator.is_dating = True
+    context.run_operator_command("set-id-policy", "business-date", *client_ids, "--timeout", 5)
+    for policy in policies:
+        policy.end_s = time.monotonic()
+
+
 def suspend_bank(context: Context) -> None:
-    name = context.rng.choice(BANK_NAMES)
+    name = _choose_bank(context)
     _change_access(context, "client", "suspend", name)
     start_s = time.monotonic()
     time.sleep(DENIAL_DURATION_S)
@@ -33,7 +51,7 @@ def suspend_bank(context: Context) -> None:
 def rotate_bank_certificate(context: Context) -> None:
     """Revoke a bank's old certificate while additional clients keep using it."""
     cluster, record = context.local.cluster, context.recorder.record
-    name = context.rng.choice(BANK_NAMES)
+    name = _choose_bank(context)
     copy_name = f"{name}-superseded-{len(record.denials)}"
     directory = cluster.load_identity(name).directory
     shutil.copytree(directory, directory.with_name(copy_name))

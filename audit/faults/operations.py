@@ -2,18 +2,20 @@
 
 import logging
 import re
-import signal
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
+from math import inf
+from pathlib import Path
 from random import Random
 
 from audit.checking.rules import Rule
 from audit.faults.context import Context
 from audit.faults.failures import inject_short_fault
-from audit.faults.local_cluster import REGIONS
+from audit.faults.local_cluster import REGIONS, add_node_keys
+from audit.record import Finalization
 
 
 @contextmanager
@@ -66,9 +68,7 @@ def drain_and_restart_node(context: Context) -> None:
     name = context.choose_node("lane")
     with _inject_concurrent_faults(context, excluded_node=name):
         context.run_operator_command("node", "drain", name, "--timeout", 10)
-        context.local.signal_nodes([name], signal.SIGTERM)
-        context.local.wait_for_clean_exit(name)
-        context.local.start_nodes([name])
+        context.local.restart_node(name)
         context.run_operator_command("node", "undrain", name)
 
 
@@ -99,6 +99,69 @@ def rotate_node_certificates(context: Context) -> None:
         context.wait_for_revision()
         context.run_operator_command("certificate", "revoke", "--all-nodes", "--superseded")
         context.wait_for_revision()
+
+
+def edit_cluster_file(context: Context) -> None:
+    """Change the rate limit of all banks, and the kind of a replica, which then restarts."""
+    local, replicas = context.local, context.local.cluster.read_nodes("replica")
+    # With an archive, each region needs its full replica.
+    names = [name for name, node in replicas.items() if node.get("apply_only")]
+    name = context.rng.choice(names or list(replicas))
+    with _inject_concurrent_faults(context, excluded_node=name), context.revision_lock:
+        text = local.cluster.file.read_text()
+        text = re.sub(
+            r"(?m)^(transactions_per_s = )(\d+)", lambda m: f"{m[1]}{int(m[2]) + 1}", text
+        )
+        if names:
+            keys = r"^(apply_only|tail_shard) = .*\n"
+            tables = text.split("\n\n")
+            text = "\n\n".join(
+                re.sub(keys, "", f"{table}\n", flags=re.MULTILINE).rstrip("\n")
+                if f'name = "{name}"' in table
+                else table
+                for table in tables
+            )
+        elif "archive_url" not in local.cluster.read_config()["retention"]:
+            text = add_node_keys(text, name, "apply_only = true")
+        local.write_revision(text)
+        local.restart_node(name)
+        context.wait_for_revision()
+
+
+def _roll_nodes(context: Context, names: list[str], binary: Path) -> None:
+    for name in names:
+        start_s = time.monotonic()
+        context.local.node_binaries[name] = binary
+        context.local.restart_node(name)
+        context.wait_until_ready()
+        context.hold_fault("upgrade", [name], Rule.NODE_RECOVERY_TIME, start_s, duration_s=0)
+
+
+def start_upgrade(context: Context) -> None:
+    """Upgrade half of the nodes, and roll one back. The next steps run on mixed binaries."""
+    local = context.local
+    assert local.next_binary
+    names = list(local.cluster.read_nodes())
+    names = context.rng.sample(names, len(names) // 2 + 1)
+    _roll_nodes(context, names, local.next_binary)
+    _roll_nodes(context, names[:1], local.cluster.binary)
+
+
+def finish_upgrade(context: Context) -> None:
+    """Upgrade the remaining nodes, finalize, and only then upgrade the commands."""
+    local = context.local
+    assert local.next_binary
+    names = [
+        n for n in local.cluster.read_nodes() if local.node_binaries.get(n) != local.next_binary
+    ]
+    _roll_nodes(context, names, local.next_binary)
+    finalization = Finalization(time.monotonic(), inf)
+    context.recorder.record.finalizations.append(finalization)
+    with _inject_concurrent_faults(context):
+        time.sleep(context.rng.uniform(0, 1))
+        context.run_operator_command("upgrade", "finalize", "--timeout", 10)
+        finalization.end_s = time.monotonic()
+    local.cluster.binary = local.next_binary
 
 
 def recover_lost_majority(context: Context) -> None:

@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
 from itertools import product
@@ -35,7 +36,7 @@ def take_cold_backup(context: Context) -> float:
 def restore_cluster(context: Context, backup_s: float, rate: float) -> Recorder:
     """Restore all nodes but a lane node and a replica, which keep running. The load has ended."""
     local, old_record = context.local, context.recorder.record
-    record = old_record.restored_record = _build_restored_record(old_record, backup_s)
+    record = _start_restored_record(old_record, backup_s)
     context = replace(context, recorder=replace(context.recorder, record=record))
     region = context.rng.choice(REGIONS)
     stale_names = [
@@ -56,7 +57,7 @@ def restore_cluster(context: Context, backup_s: float, rate: float) -> Recorder:
         local.kill_nodes(stale_names)
         local.start_empty_nodes(stale_names)
         context.wait_until_ready()
-        resume_old_subscriptions(context.recorder, old_epoch, old_record.order[-1].position + 1)
+        resume_old_subscriptions(context.recorder, old_epoch, old_record.end_position)
         context.wait_for_coverage()
     return context.recorder
 
@@ -67,7 +68,7 @@ def list_data_nodes(local: LocalCluster, names: list[str]) -> list[str]:
     return [name for name in nodes if name in names]
 
 
-def _build_restored_record(record: Record, backup_s: float) -> Record:
+def _start_restored_record(record: Record, backup_s: float) -> Record:
     """Keep the answers from before the backup. Later attempts must leave no trace."""
     submissions = [
         attempt
@@ -76,12 +77,7 @@ def _build_restored_record(record: Record, backup_s: float) -> Record:
         for attempt in record.submissions
         if attempt.start_s < backup_s
     ]
-    return Record(
-        first_position=record.first_position,
-        unix_offset_s=record.unix_offset_s,
-        submissions=submissions,
-        id_expiries=record.id_expiries,
-    )
+    return record.start_restored_record(submissions)
 
 
 def _extract_backup(local: LocalCluster, names: list[str]) -> None:
@@ -115,6 +111,10 @@ def run_restore_steps(context: Context, names: list[str], *flags: str) -> None:
     context.run_operator_command("restore", "plan", *flags)
     for name, directory in directories.items():
         context.run_operator_command("restore", "apply", name, "--data-directory", directory)
+    if context.recorder.bulk_load:
+        context.recorder.bulk_load.discard_answers(
+            context.local.cluster.read_epochs()[-1].first_position
+        )
 
 
 def resume_old_subscriptions(recorder: Recorder, old_epoch: int, old_end_position: int) -> None:
@@ -123,8 +123,13 @@ def resume_old_subscriptions(recorder: Recorder, old_epoch: int, old_end_positio
     operator, bank = recorder.identities[:2]
     clients = recorder.create_clients(operator) + recorder.create_command_clients(bank, 10)[:1]
     positions = (resume_position, resume_position + 1, old_end_position)
-    for client, position, epoch in product(clients, positions, {0, old_epoch}):
-        retry_until_success(partial(_require_answer, client, position, epoch))
+
+    def resume_client(client: RecordingClient) -> None:
+        for position, epoch in product(positions, {0, old_epoch}):
+            retry_until_success(partial(_require_answer, client, position, epoch))
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(resume_client, clients))
 
 
 def _require_answer(client: RecordingClient, position: int, epoch: int) -> None:

@@ -6,7 +6,9 @@ from contextlib import closing
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
+from audit.checking.bulk import BULK_ID_PREFIX
 from audit.record import (
+    DATE_SEPARATOR,
     BalanceRead,
     Entry,
     JsonObject,
@@ -21,13 +23,15 @@ from audit.record import (
     can_read_all,
     encode_payload,
     parse_time_ms,
+    split_id,
 )
 from audit.recording.interfaces import Interface
 
-BALANCE_FIELDS = ("account", "owner", "balance", "overdraft_limit")
+BALANCE_FIELDS = ("account", "owner", "balance", "overdraft_limit", "reserved")
 STREAM_FIELDS = ("type", "next_position", "epoch")
-ROW_FIELDS = (*STREAM_FIELDS, "position", "client_id", "transaction_id", "result", "time")
-INTEGER_FIELDS = (*BALANCE_FIELDS, "debit", "credit", "amount", "first", "funding_account")
+ID_FIELDS = ("transaction_id", "transaction_id_date", "transaction_id_encoding")
+ROW_FIELDS = (*STREAM_FIELDS, *ID_FIELDS, "position", "client_id", "result", "time")
+INTEGER_FIELDS = (*BALANCE_FIELDS, "debit", "credit", "amount", "first", "funding_account", "hold")
 
 
 class Posting(NamedTuple):
@@ -37,6 +41,17 @@ class Posting(NamedTuple):
 
 def _parse_optional_integer(value: str | int | None) -> int | None:
     return None if value is None else int(value)
+
+
+def _parse_id(fields: JsonObject) -> str:
+    date = fields.get("transaction_id_date")
+    return str(fields["transaction_id"]) + (DATE_SEPARATOR + date if date else "")
+
+
+def _format_posting(posting: Posting) -> JsonObject:
+    undated_id, date = split_id(posting.transaction_id)
+    fields: JsonObject = json.loads(posting.payload) | {"transaction_id": undated_id}
+    return fields | {"transaction_id_date": date} if date else fields
 
 
 def _extract_operation(line: JsonObject) -> JsonObject:
@@ -50,9 +65,9 @@ def _extract_operation(line: JsonObject) -> JsonObject:
     return operation
 
 
-def _parse_row(line: JsonObject) -> Row:
+def parse_row(line: JsonObject) -> Row:
     payload = encode_payload(_extract_operation(line))
-    key = line["client_id"], line["transaction_id"]
+    key = line["client_id"], _parse_id(line)
     return Row(
         int(line["position"]), *key, payload, line["result"], parse_time_ms(line.get("time"))
     )
@@ -75,7 +90,9 @@ def _parse_statement_page(page: JsonObject) -> StatementPage:
             counterparty=_parse_optional_integer(entry.get("counterparty")),
             overdraft_limit=_parse_optional_integer(entry.get("overdraft_limit")),
             client_id=entry["client_id"],
-            transaction_id=entry["transaction_id"],
+            transaction_id=_parse_id(entry),
+            hold=_parse_optional_integer(entry.get("hold")),
+            hold_amount=_parse_optional_integer(entry.get("hold_amount")),
         )
         for entry in page["entries"]
     ]
@@ -105,7 +122,7 @@ class RecordingClient:
         }
 
     def submit_postings(self, postings: list[Posting]) -> list[Submission]:
-        request = [json.loads(p.payload) | {"transaction_id": p.transaction_id} for p in postings]
+        request = [_format_posting(posting) for posting in postings]
         start_s = time.monotonic()
         outcomes = self._interface.submit_postings(request)
         call = self._describe_call(start_s)
@@ -124,14 +141,22 @@ class RecordingClient:
         return attempts
 
     def look_up_ids(self, owner_id: int, transaction_ids: list[str]) -> None:
+        """Make one call per date."""
+        ids_by_date: dict[str | None, list[str]] = {}
+        for undated_id, date in map(split_id, transaction_ids):
+            ids_by_date.setdefault(date, []).append(undated_id)
+        for date, undated_ids in ids_by_date.items():
+            self._look_up_date(owner_id, undated_ids, date)
+
+    def _look_up_date(self, owner_id: int, undated_ids: list[str], date: str | None) -> None:
         start_s = time.monotonic()
-        answers = self._interface.look_up_ids(owner_id, transaction_ids)
+        answers = self._interface.look_up_ids(owner_id, undated_ids, date)
         call = self._describe_call(start_s)
         for answer in answers:
             look_up = LookUp(
                 **call,
                 owner_id=owner_id,
-                transaction_id=answer["transaction_id"],
+                transaction_id=_parse_id(answer),
                 status=answer["status"],
                 position=_parse_optional_integer(answer.get("position")),
                 result=answer.get("result"),
@@ -212,8 +237,10 @@ class RecordingClient:
                 if "resume_position" in line:
                     subscription.resume_position = int(line["resume_position"])
                     subscription.next_epoch = int(line["resume_epoch"])
+                elif line.get("transaction_id", "").startswith(BULK_ID_PREFIX):
+                    pass
                 elif line["type"] == "transaction":
-                    subscription.rows.append(_parse_row(line))
+                    subscription.rows.append(parse_row(line))
                     subscription.arrival_times_s.append(subscription.end_s)
                 elif line["type"] == "end":
                     # The command line does not tell a bank at which position its tail has ended.

@@ -15,17 +15,22 @@ from typing import TypeVar
 
 from audit.record import Epoch, JsonObject, Procedure, Record, StateSample
 
-PROCEDURE_TIMEOUT_S = 45
 T = TypeVar("T")
+
+
+class Timeouts:
+    """A bulk load raises `procedure_s`, because its procedures copy a hundred times the data."""
+
+    procedure_s: float = 45
 
 
 class ProcedureError(Exception):
     """The cluster has not done what its documentation says."""
 
 
-def retry_until_success(function: Callable[[], T], timeout_s: float = PROCEDURE_TIMEOUT_S) -> T:
-    """Call `function` until it raises no ProcedureError, or `timeout_s` has passed."""
-    deadline_s = time.monotonic() + timeout_s
+def retry_until_success(function: Callable[[], T], timeout_s: float = 0) -> T:
+    """Call `function` until it raises no ProcedureError, for at least `Timeouts.procedure_s`."""
+    deadline_s = time.monotonic() + max(timeout_s, Timeouts.procedure_s)
     while True:
         try:
             return function()
@@ -56,8 +61,10 @@ class Identity:
     directory: Path
 
 
-@dataclass(frozen=True)
+@dataclass
 class Cluster:
+    """`binary` runs the commands of the operator and of the clients."""
+
     binary: Path
     file: Path
 
@@ -90,16 +97,16 @@ class Cluster:
         command = self.build_command(*arguments)
         try:
             return subprocess.run(
-                command, input=stdin, capture_output=True, text=True, timeout=PROCEDURE_TIMEOUT_S
+                command, input=stdin, capture_output=True, text=True, timeout=Timeouts.procedure_s
             )
         except subprocess.TimeoutExpired as error:
             raise ProcedureError(str(error)) from error
 
-    def run_until_success(self, *arguments: object) -> str:
+    def run_until_success(self, *arguments: object, stdin: str = "") -> str:
         """Repeat a command until it exits with 0, and return its standard output."""
 
         def run_once() -> str:
-            process = self.run_command(*arguments)
+            process = self.run_command(*arguments, stdin=stdin)
             if process.returncode != 0:
                 output = (process.stdout + process.stderr)[-2000:]
                 raise ProcedureError(f"{arguments} exited with {process.returncode}: {output}")

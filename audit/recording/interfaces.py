@@ -28,7 +28,9 @@ class Interface(Protocol):
     def submit_postings(self, postings: list[JsonObject]) -> list[JsonObject]:
         """Return one outcome per posting."""
 
-    def look_up_ids(self, owner_id: int, transaction_ids: list[str]) -> list[JsonObject]: ...
+    def look_up_ids(
+        self, owner_id: int, transaction_ids: list[str], date: str | None
+    ) -> list[JsonObject]: ...
 
     def read_balances(self, accounts: list[int], min_position: int | None) -> list[JsonObject]:
         """Return one object per account, each with `position`."""
@@ -88,8 +90,12 @@ class HttpInterface:
         answer = self._send_request("/v1/batches", {"transactions": postings})
         return list(answer.get("outcomes", [answer] * len(postings)))
 
-    def look_up_ids(self, owner_id: int, transaction_ids: list[str]) -> list[JsonObject]:
+    def look_up_ids(
+        self, owner_id: int, transaction_ids: list[str], date: str | None
+    ) -> list[JsonObject]:
         body: JsonObject = {"transaction_ids": transaction_ids}
+        if date:
+            body["transaction_id_date"] = date
         if owner_id != self.identity.client_id:
             body["client_id"] = owner_id
         return list(self._send_request("/v1/lookups", body).get("answers", []))
@@ -154,8 +160,11 @@ class CommandLineInterface:
         outcomes = self._run_command("submit", "--unordered", stdin=text)
         return outcomes + [{"status": "unknown"}] * (len(postings) - len(outcomes))
 
-    def look_up_ids(self, owner_id: int, transaction_ids: list[str]) -> list[JsonObject]:
-        flags = () if owner_id == self.identity.client_id else ("--owner", owner_id)
+    def look_up_ids(
+        self, owner_id: int, transaction_ids: list[str], date: str | None
+    ) -> list[JsonObject]:
+        flags = [] if owner_id == self.identity.client_id else [f"--owner={owner_id}"]
+        flags += [f"--id-date={date}"] if date else []
         return self._run_command("lookup", *flags, *transaction_ids)
 
     def read_balances(self, accounts: list[int], min_position: int | None) -> list[JsonObject]:

@@ -10,6 +10,7 @@ from random import Random
 from typing import Self
 
 from audit.record import OPERATOR_ID, Record, StatementBounds, can_read_all
+from audit.recording.bulk_load import BulkLoad
 from audit.recording.client import RecordingClient
 from audit.recording.cluster import Cluster, Identity, record_procedure, sample_status
 from audit.recording.interfaces import CommandLineInterface, HttpInterface
@@ -26,6 +27,7 @@ class Recorder:
     record: Record
     generator: PostingGenerator
     identities: list[Identity]
+    bulk_load: BulkLoad | None = None
 
     def create_command_clients(self, identity: Identity, timeout_s: int) -> list[RecordingClient]:
         """Return one command-line client per region."""
@@ -82,6 +84,11 @@ class Load:
                 identity, 20 if can_read_all(identity.client_id) else rate / bank_count
             )
         self._start_thread(self._run_status_sampler)
+        if bulk_load := recorder.bulk_load:
+            self._futures += [
+                self._executor.submit(bulk_load.run_bank, bank, self._stop_event)
+                for bank in bulk_load.banks
+            ]
         for identity in recorder.identities:
             clients = recorder.create_clients(identity) * 4
             clients += recorder.create_command_clients(identity, timeout_s=1)
@@ -95,11 +102,12 @@ class Load:
         for clients in client_groups:
             self._start_thread(partial(self._run_submitter, clients, rate / len(client_groups)))
         self._start_thread(partial(self._run_reader, create_clients() * 4 + command_clients))
-        if identity.client_id == OPERATOR_ID:
+        if identity.client_id == self._recorder.record.monitor_id:
             # Delivery gaps are measured on these subscribers, which each keep their endpoint.
             for client in create_clients():
                 self._start_thread(partial(self._run_subscriber, [client]))
-        else:
+        elif not (self._recorder.bulk_load and can_read_all(identity.client_id)):
+            # A Python thread cannot follow the whole order of a bulk load.
             self._start_thread(partial(self._run_subscriber, create_clients() + command_clients))
 
     def _start_thread(self, function: Callable[[Random], None]) -> None:

@@ -8,6 +8,7 @@ from pathlib import Path
 from random import Random
 
 from audit.record import FIRST_AUDITOR_ID, OPERATOR_ID, BalanceRead, Record, Row, StatementBounds
+from audit.recording.bulk_load import BULK_CURRENCY
 from audit.recording.client import BALANCE_FIELDS, Posting, RecordingClient
 from audit.recording.cluster import (
     Cluster,
@@ -26,7 +27,7 @@ HISTORY_TIMEOUT_S = 300
 
 def _submit_to_completion(client: RecordingClient, postings: list[Posting]) -> None:
     for attempt in client.submit_postings(postings):
-        if attempt.result is None and attempt.status not in ("conflict", "too_old"):
+        if attempt.result is None and attempt.status not in ("conflict", "too_old", "invalid"):
             raise ProcedureError(f"no final answer: {attempt}")
 
 
@@ -42,6 +43,13 @@ def _read_history(client: RecordingClient, from_position: int, epoch: int) -> li
 def _read_all_balances(client: RecordingClient, accounts: list[int]) -> None:
     if not client.read_balances(accounts, None):
         raise ProcedureError(f"no balances from endpoint={client.endpoint}")
+
+
+def _require_no_open_hold(recorder: Recorder, client: RecordingClient) -> None:
+    _read_all_balances(client, recorder.generator.accounts)
+    read = recorder.record.balance_reads[-1]
+    if any(reserved for *_, reserved in read.balances):
+        raise ProcedureError(f"an amount is still reserved: {read}")
 
 
 def read_whole_statements(recorder: Recorder, rng: Random) -> None:
@@ -79,6 +87,9 @@ def finish_recording(recorder: Recorder, rng: Random) -> None:
     operator, bank = recorder.identities[:2]
     with record_procedure(record, "retries of old and unknown postings get final answers"):
         _retry_old_postings(recorder, rng)
+    with record_procedure(record, "the cluster expires all holds"):
+        client = rng.choice(recorder.create_clients(operator))
+        retry_until_success(partial(_require_no_open_hold, recorder, client))
     with record_procedure(record, "every region serves the final balances"):
         for client in recorder.create_clients(operator):
             retry_until_success(partial(_read_all_balances, client, recorder.generator.accounts))
@@ -87,10 +98,21 @@ def finish_recording(recorder: Recorder, rng: Random) -> None:
     )
     with record_procedure(record, "the whole order is readable, and every replica applies it"):
         client = rng.choice(recorder.create_command_clients(operator, timeout_s=10))
-        record.order = retry_until_success(
-            lambda: _read_history(client, record.first_position, epoch)
-        )
-        retry_until_success(lambda: _require_current_replicas(recorder))
+        if recorder.bulk_load:
+            recorder.bulk_load.start_check(record)
+        retry_until_success(partial(_extend_order, recorder, client, epoch))
+        if recorder.bulk_load:
+            recorder.bulk_load.finish_check(record)
+
+
+def _extend_order(recorder: Recorder, client: RecordingClient, epoch: int) -> None:
+    """A lagging replica may still repeat an expiry, so the order can grow without clients."""
+    record = recorder.record
+    if recorder.bulk_load:
+        recorder.bulk_load.extend_order(record, epoch)
+    else:
+        record.order += _read_history(client, record.end_position, epoch)
+    _require_current_replicas(recorder)
 
 
 def _retry_old_postings(recorder: Recorder, rng: Random) -> None:
@@ -109,7 +131,7 @@ def _retry_old_postings(recorder: Recorder, rng: Random) -> None:
 
 
 def _require_current_replicas(recorder: Recorder) -> None:
-    end_position = recorder.record.first_position + len(recorder.record.order)
+    end_position = recorder.record.end_position
     replicas = recorder.cluster.read_nodes("replica")
     for node in sample_status(recorder.cluster, recorder.record)["nodes"]:
         position = (node["roles"].get("replica") or {}).get("position")
@@ -120,13 +142,15 @@ def _require_current_replicas(recorder: Recorder) -> None:
 def verify_archive(recorder: Recorder, balances_file: Path) -> None:
     """Record the hashes and balances that `lanecast verify` computes from the archive."""
     record = recorder.record
-    last_position = record.order[-1].position
+    last_position = record.end_position - 1
     start_s = time.monotonic()
     output = recorder.cluster.run_until_success(
         "verify", "--to", last_position, "--balances", balances_file, "--format", "jsonl"
     )
     record_hashes(record, "archive", json.loads(output) | {"position": last_position + 1})
-    entries = csv.DictReader(balances_file.read_text().splitlines())
+    entries = list(csv.DictReader(balances_file.read_text().splitlines()))
+    if recorder.bulk_load:
+        entries = [entry for entry in entries if entry["currency"] != BULK_CURRENCY]
     read = BalanceRead(
         client_id=OPERATOR_ID,
         credentials="operator",

@@ -5,7 +5,7 @@ import uuid
 from datetime import UTC, date, datetime, timedelta
 from random import Random
 
-from audit.record import OPERATOR_ID, JsonObject, encode_payload
+from audit.record import DATE_SEPARATOR, OPERATOR_ID, JsonObject, encode_payload, split_id
 from audit.recording.client import Posting
 
 ACCOUNTS_PER_OWNER = 16
@@ -14,6 +14,10 @@ OVERDRAFT_LIMIT = 2000
 LONG_MEMO_RATIO = 0.01
 # 2020-01-01T00:00:00Z. UUIDv7 IDs lie on both sides of it.
 EXPIRY_HORIZON_MS = 1_577_836_800_000
+# The last date that this horizon expires, and the first that it keeps.
+HORIZON_DATES = ("2019-12-31", "2020-01-01")
+RETRY_DATE = "2026-03-31"
+HOLD_TIMEOUT_MAX_MS = 3000
 
 
 class PostingGenerator:
@@ -21,6 +25,7 @@ class PostingGenerator:
 
     `owner_ids` begins with the operator.
     Only with `is_cluster_disposable` does it generate interest runs, which affect all accounts.
+    The banks of `dating_client_ids` use no UUIDs, and add dates once `is_dating` is set.
     """
 
     def __init__(self, owner_ids: list[int], is_cluster_disposable: bool) -> None:
@@ -31,7 +36,10 @@ class PostingGenerator:
         self.accounts = [
             self._first_account + index for index in range(len(owner_ids) * ACCOUNTS_PER_OWNER)
         ]
+        self.dating_client_ids: list[int] = []
+        self.is_dating = False
         self._postings_by_client: dict[int, list[Posting]] = {}
+        self._reservations_by_client: dict[int, list[JsonObject]] = {}
 
     def get_accounts(self, client_id: int) -> list[int]:
         """Return the accounts of `client_id`, or all accounts for an auditor."""
@@ -59,7 +67,13 @@ class PostingGenerator:
         postings = self._postings_by_client.get(client_id)
         if not postings:
             return self.generate_new_posting(rng, client_id)
-        return rng.choice(postings if rng.random() < 0.5 else postings[-100:])
+        posting = rng.choice(postings if rng.random() < 0.5 else postings[-100:])
+        if not (self.is_dating and client_id in self.dating_client_ids):
+            return posting
+        # A bank adds dates to its earlier payments too. A few retries omit them.
+        undated_id, id_date = split_id(posting.transaction_id)
+        suffix = "" if rng.random() < 0.05 else DATE_SEPARATOR + (id_date or RETRY_DATE)
+        return posting._replace(transaction_id=undated_id + suffix)
 
     def generate_posting(self, rng: Random, client_id: int) -> Posting:
         draw = rng.random()
@@ -74,7 +88,14 @@ class PostingGenerator:
         postings = self._postings_by_client.setdefault(client_id, [])
         # All clients use the same sequence of IDs, which must not collide.
         transaction_id = f"{self._id_prefix}{len(postings):x}"
-        if rng.random() < 0.04:
+        if client_id in self.dating_client_ids:
+            if self.is_dating and rng.random() < 0.97:
+                id_date = rng.choice(HORIZON_DATES) if rng.random() < 0.1 else RETRY_DATE
+                if id_date == HORIZON_DATES[1] and postings:
+                    # The same ID with another date is another payment.
+                    transaction_id = split_id(rng.choice(postings).transaction_id)[0]
+                transaction_id += DATE_SEPARATOR + id_date
+        elif rng.random() < 0.04:
             time_ms = EXPIRY_HORIZON_MS + rng.choice((-(10**8), -1, 0, 10**8))
             bits = time_ms << 80 | 7 << 76 | 2 << 62 | secrets.randbits(62)
             transaction_id = str(uuid.UUID(int=bits))
@@ -104,7 +125,11 @@ class PostingGenerator:
                 "business_date": str(business_date),
                 "funding_account": self.get_accounts(OPERATOR_ID)[0],
             }
-        elif draw < 0.85:
+        elif draw > 0.88:
+            operation = self._generate_hold_operation(rng, client_id)
+        elif draw > 0.877:
+            operation = {"operation": "cancel"}
+        elif draw < 0.75:
             operation = {"operation": "transfer", **self._generate_leg(rng, client_id)}
         else:
             legs = [self._generate_leg(rng, client_id) for _ in range(rng.randint(1, 4))]
@@ -114,6 +139,27 @@ class PostingGenerator:
         if rng.random() < LONG_MEMO_RATIO:
             memo += f" Payment of invoice {rng.randrange(10**6):06}." * rng.randrange(20, 60)
         return encode_payload(operation | {"memo": memo})
+
+    def _generate_hold_operation(self, rng: Random, client_id: int) -> JsonObject:
+        """Reserve an amount, or end a recent hold, nearly always as its payer or payee."""
+        party_id = rng.choice(self.owner_ids) if rng.random() < 0.05 else client_id
+        reservations = self._reservations_by_client.get(party_id)
+        if reservations and rng.random() < 0.55:
+            reservation = rng.choice(reservations[-15:])
+            name = rng.choice(("post", "post", "void"))
+            if client_id != OPERATOR_ID and rng.random() < 0.01:
+                name = "expire"
+            operation = {key: reservation[key] for key in ("debit", "credit", "hold")}
+            if name == "post":
+                operation["amount"] = rng.randint(0, reservation["amount"] * 11 // 10)
+            return operation | {"operation": name}
+        # The few numbers make some holds collide.
+        reservation = self._generate_leg(rng, client_id) | {"hold": rng.randrange(50)}
+        payee_index = (reservation["credit"] - self._first_account) // ACCOUNTS_PER_OWNER
+        for owner_id in {client_id, self.owner_ids[payee_index]}:
+            self._reservations_by_client.setdefault(owner_id, []).append(reservation)
+        timeout_ms = rng.randrange(rng.choice((100, HOLD_TIMEOUT_MAX_MS)))
+        return reservation | {"operation": "reserve", "timeout_ms": timeout_ms}
 
     def _generate_leg(self, rng: Random, client_id: int) -> JsonObject:
         debit_accounts = self.accounts if rng.random() < 0.02 else self.get_accounts(client_id)

@@ -1,6 +1,6 @@
 # A deposed leader let a node win one term twice
 
-- **Found by** the model checker, in a new configuration for [joint quorums](../bug-region-loss-during-move.md). The four voters of 0.2.0 show it too. It was not seen on processes.
+- **Found by** the model checker, in a new configuration for [joint quorums](region-loss-during-move.md). The four voters of 0.2.0 show it too. It was not seen on processes.
 - **How it showed:** of four voters, D won a term and lost its disk. The previous leader, unaware of that term, replaced D's incarnation in one entry and sent D that entry.
   D was then a voter by its own log, and won the same term again. Two logs of one term can differ, and aggregators combine their marks.
 - **Cause:** nothing confirmed the leader between the loss of the disk and the addition. With an odd number of voters, the commit of the removal did so.

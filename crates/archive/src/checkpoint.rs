@@ -6,6 +6,8 @@
 //!
 //! A manifest lists the whole state, but only the IDs, results and statements since its predecessor.
 
+use std::ops::Range;
+
 use bytes::{BufMut, Bytes};
 use lanecast_protocol::{
     ClusterId, CommitTime, ControlState, IdExpiry, IdHour, LaneId, Position, RuleVersion,
@@ -97,6 +99,11 @@ impl Checkpoint {
         output.into()
     }
 
+    /// It has none if the cluster file of its command had no replica with statements.
+    pub fn iter_statement_parts(&self) -> impl Iterator<Item = &Part> {
+        self.parts.iter().filter(|part| matches!(part.kind, PartKind::Statements { .. }))
+    }
+
     pub fn compute_hash(&self, cluster_id: ClusterId) -> ObjectHash {
         *self.encode(cluster_id).last_chunk().expect("a manifest ends with its hash")
     }
@@ -140,6 +147,12 @@ impl CheckpointChain {
 
     pub fn as_slice(&self) -> &[Checkpoint] {
         &self.0
+    }
+
+    /// Returns the positions that the checkpoint at `index` adds to its predecessor.
+    pub fn get_added_positions(&self, index: usize) -> Range<Position> {
+        let previous = self.0[..index].last();
+        previous.map_or(Position(0), |previous| previous.position)..self.0[index].position
     }
 
     /// Iterates, oldest first, over the parts that a restore of the last checkpoint with `expiry` reads.

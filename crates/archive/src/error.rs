@@ -1,5 +1,7 @@
 //! The errors of the archive.
 
+use std::ops::Range;
+
 use lanecast_protocol::{ClusterId, Position};
 
 /// The reason why an operation on the archive failed.
@@ -26,6 +28,8 @@ pub enum ArchiveError {
     PositionNotArchived { position: Position, end: Position },
     #[error("the archive is pruned below position={start}, and does not hold position={position}")]
     PositionPruned { position: Position, start: Position },
+    #[error("checkpoint={number} has no statements of positions {}..{}", positions.start, positions.end)]
+    StatementsNotArchived { number: u64, positions: Range<Position> },
 }
 
 impl ArchiveError {

@@ -66,9 +66,11 @@ impl Archive {
     }
 
     /// Makes the archive start at the last checkpoint that `is_eligible`, among the newest one and its predecessors.
+    /// If it `requires_statements`, it refuses to remove history whose checkpoint has none.
     pub async fn prune_history(
         &self,
         cluster_id: ClusterId,
+        requires_statements: bool,
         is_eligible: impl Fn(&Checkpoint) -> bool,
     ) -> Result<PruneOutcome, ArchiveError> {
         let old_number = self.read_archive_start().await?.map(|start| start.number);
@@ -83,6 +85,14 @@ impl Archive {
             return Ok(PruneOutcome::default());
         };
         chain.0.truncate(index + 1);
+        let lacks_statements = |checkpoint: &Checkpoint| {
+            Some(checkpoint.number) > old_number
+                && checkpoint.iter_statement_parts().next().is_none()
+        };
+        if requires_statements && let Some(index) = chain.0.iter().position(lacks_statements) {
+            let (number, positions) = (chain.0[index].number, chain.get_added_positions(index));
+            return Err(ArchiveError::StatementsNotArchived { number, positions });
+        }
         let Checkpoint { number, sequence, position, segment_hash, .. } = *chain.get_last();
         let segment = self.retry_request(|| self.read_segment(Some(cluster_id), sequence)).await?;
         if segment.hash != segment_hash {

@@ -4,6 +4,7 @@
 //! positions. Sums of disjoint sets of clients add up. Equal counts and sums show that the replica
 //! applied exactly the answered transactions, each once, at the stated position. A second sum has only
 //! the positions and results of rejections, which is all that the trace of an apply-only replica states.
+//! The sums of one replica of each shard add up to those of the whole order.
 
 use std::path::Path;
 
@@ -116,6 +117,8 @@ pub struct TraceSums {
     /// In order of their incarnations; at least one.
     pub timelines: Vec<Timeline>,
     pub sums: OrderSums,
+    /// The transactions of the replica's shard, if it has one and its trace starts at position 0.
+    pub shard_sums: Option<OrderSums>,
     pub violations: Vec<Violation>,
 }
 
@@ -148,7 +151,20 @@ pub fn sum_traces(trace_directory: &Path) -> Result<Vec<TraceSums>, CheckError> 
             let (replica, incarnation) = (file.replica.clone(), file.incarnation);
             timelines.push(Timeline { replica, incarnation, first_position, points });
         }
-        Ok(TraceSums { timelines, sums, violations: violations.into_violations() })
+        let shard_path = files.last().map(|file| file.path.with_extension("shard"));
+        let shard_path = shard_path.filter(|path| !sums.is_after_snapshot() && path.exists());
+        let shard_sums = shard_path.as_deref().map(sum_shard_trace).transpose()?;
+        Ok(TraceSums { timelines, sums, shard_sums, violations: violations.into_violations() })
     });
     traces.collect()
+}
+
+fn sum_shard_trace(path: &Path) -> Result<OrderSums, CheckError> {
+    let mut sums = OrderSums::default();
+    TraceFormat.read_blocks(path, &mut |block| {
+        for (position, &record) in (block.first_position..).zip(block.records) {
+            sums.add_record(position, record);
+        }
+    })?;
+    Ok(sums)
 }

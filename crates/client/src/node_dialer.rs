@@ -1,6 +1,6 @@
 //! Ranks the nodes of one role, and dials them in that order.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,8 +39,9 @@ pub(crate) struct NodeDialer {
     nodes: Vec<(Endpoint, Duration)>,
     /// The nodes that `select_nodes` has left out.
     unselected_nodes: Vec<(Endpoint, Duration)>,
-    /// The full replicas among `nodes`, if there are others. They rank last whenever a tail advances.
-    fallback_nodes: BTreeSet<NodeId>,
+    /// If `nodes` have replicas of a shard: all but the nearest of those, each with whether it is a full replica.
+    /// They rank last whenever a tail advances.
+    fallback_nodes: BTreeMap<NodeId, bool>,
     round: DialRound,
     rejections: RejectionTracker,
     latest_demotion: Option<(NodeId, Instant)>,
@@ -59,7 +60,7 @@ impl NodeDialer {
             rejections: RejectionTracker::new(nodes.len()),
             nodes,
             unselected_nodes: Vec::new(),
-            fallback_nodes: BTreeSet::new(),
+            fallback_nodes: BTreeMap::new(),
             round: DialRound::default(),
             latest_demotion: None,
             latest_failure: "no attempt has completed".to_owned(),
@@ -86,15 +87,17 @@ impl NodeDialer {
         for group in self.nodes.chunk_by_mut(|first, second| get_rank(first) == get_rank(second)) {
             group.rotate_left(rotation % group.len());
         }
-        if !self.iter_nodes().all(is_full) {
-            self.fallback_nodes = self.iter_nodes().filter(|&id| is_full(id)).collect();
+        if let Some(best_rank @ (false, _)) = self.nodes.first().map(get_rank) {
+            let others = self.nodes.iter().filter(|node| get_rank(node) != best_rank);
+            self.fallback_nodes =
+                others.map(|(endpoint, _)| (endpoint.node, is_full(endpoint.node))).collect();
         }
     }
 
-    /// Ranks `fallback_nodes` last, and returns whether `node` is one.
+    /// Ranks `fallback_nodes` last, the full ones after the others, and returns whether `node` is one.
     pub fn demote_fallbacks(&mut self, node: NodeId) -> bool {
-        self.nodes.sort_by_key(|(endpoint, _)| self.fallback_nodes.contains(&endpoint.node));
-        self.fallback_nodes.contains(&node)
+        self.nodes.sort_by_key(|(endpoint, _)| self.fallback_nodes.get(&endpoint.node).copied());
+        self.fallback_nodes.contains_key(&node)
     }
 
     /// Also dials those of `ids` that `select_nodes` has left out.

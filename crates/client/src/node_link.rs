@@ -26,7 +26,7 @@ const QUERY_SILENCE_TIMEOUT_MIN: Duration = Duration::from_millis(300);
 /// The initial silence timeout of a tail, which gets a frame every 200 ms. It doubles with each
 /// consecutive expiry.
 const TAIL_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
-/// How long a tail stays on a full replica before it tries the replicas of its shard again.
+/// How long a tail stays on a full or a distant replica before it tries the nearest ones of its shard again.
 const FALLBACK_DURATION: Duration = Duration::from_secs(10);
 /// The initial silence timeout of a gateway, which holds a lookup for 1 s at most.
 const GATEWAY_SILENCE_TIMEOUT: Duration = Duration::from_millis(1300);
@@ -64,7 +64,7 @@ pub(crate) struct NodeLink {
     /// The expiries of the silence timeout since the last answer.
     silence_count: u32,
     misses: HistoryMisses,
-    /// Since when a tail advances on a full replica, although its shard has replicas.
+    /// Since when a tail advances on a full or a distant replica, although its shard has nearer ones.
     fallback_start: Option<Instant>,
 }
 
@@ -176,8 +176,8 @@ impl NodeLink {
         self.dialer.end_round();
     }
 
-    /// Records that a tail has advanced. After `FALLBACK_DURATION` on a full replica, it tries those
-    /// of its shard again.
+    /// Records that a tail has advanced. After `FALLBACK_DURATION` on a full or a distant replica, it tries
+    /// the nearest ones of its shard again.
     pub fn record_tail_progress(&mut self) {
         self.clear_misses();
         let Some((endpoint, _)) = self.connection else { return };

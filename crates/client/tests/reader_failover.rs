@@ -365,3 +365,56 @@ async fn history_is_not_reported_as_gone_after_the_cluster_has_added_a_replica()
         assert!(matches!(result, Err(ClientError::DeadlineExceeded { .. })), "{result:?}");
     }
 }
+
+/// Starts a replica that refuses its first `refusal_count` tails, and advances any other by `step` per pong.
+fn start_shard_replica(
+    cluster: &MockCluster,
+    rank: usize,
+    mut refusal_count: u32,
+    step: u64,
+) -> MockNode {
+    let mut end = Position(0);
+    cluster.start_node(Role::Replica, rank, move |_, request| {
+        match request {
+            Request::ShardTail { .. } if refusal_count > 0 => {
+                refusal_count -= 1;
+                return vec![Response::Error {
+                    kind: ErrorKind::Unavailable,
+                    message: "lag".into(),
+                }];
+            }
+            Request::ShardTail { from, .. } => end = from,
+            Request::TailPong => {}
+            _ => return Vec::new(),
+        }
+        end.0 += step;
+        let (outcomes, times, batch) = Default::default();
+        vec![Response::Transactions { outcomes, times, end, batch }, Response::TailPing]
+    })
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_tail_returns_from_a_distant_replica_of_its_shard() {
+    const NEAR_STEP: u64 = 1_000_000;
+    let (cluster, mut config) = create_cluster();
+    for rank in [0, 1] {
+        let node = find_node_mut(&mut config, Role::Replica, rank);
+        (node.apply_only, node.tail_shard) = (true, "1/1".parse().ok());
+    }
+    find_node_mut(&mut config, Role::Replica, 1).region = "west".to_owned();
+    config.regions.push("west".to_owned());
+    // As in every cluster with shards, some replica does not serve this one.
+    let other = find_node_mut(&mut config, Role::Replica, 0).clone();
+    config.nodes.push(NodeConfig { id: NodeId(99), tail_shard: None, ..other });
+    let _near = start_shard_replica(&cluster, 0, 1, NEAR_STEP);
+    let _distant = start_shard_replica(&cluster, 1, 0, 1);
+    let mut tail = open_reader(&cluster, config, 30).tail(Position(0));
+    tail.receive().await.unwrap();
+    assert_eq!(tail.get_next_position(), Position(1));
+    while tail.get_next_position().0 < NEAR_STEP {
+        assert!(tail.get_next_position().0 < 200, "the tail stays on the distant replica");
+        sleep(POLL_DURATION).await;
+        tail.receive().await.unwrap();
+    }
+}

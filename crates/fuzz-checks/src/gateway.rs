@@ -136,6 +136,8 @@ impl Harness {
             admission_results,
             slack_us: Some(0),
             held_us: 0,
+            round_trip_us: 0,
+            append_queue_us: 0,
         });
     }
 

@@ -70,9 +70,9 @@ fn list_all_operations() -> Vec<(ClientId, Operation)> {
     [build_operations(), build_clearing_operations()].concat()
 }
 
-fn create_ledger() -> Ledger {
+fn create_ledger(version: RuleVersion) -> Ledger {
     let mut ledger = Ledger::default();
-    ledger.set_rule_version(RuleVersion::NEW_LEDGER);
+    ledger.set_rule_version(version);
     ledger
 }
 
@@ -119,16 +119,27 @@ pub fn apply_transaction(ledger: &mut Ledger, transaction: Transaction<'_>) -> R
 }
 
 /// Each chunk is a client ID and a payload. Balances sum to zero, a refusal changes nothing, batch
-/// boundaries, IDs and memos do not matter, and the final state survives a snapshot.
+/// boundaries, IDs and memos do not matter, and the final state survives a snapshot. That holds under each rule version.
 pub fn check_payloads(input: &[u8]) -> bool {
+    check_payloads_under_version(input, RuleVersion::FIRST);
+    check_payloads_under_version(input, RuleVersion::NEW_LEDGER)
+}
+
+fn check_payloads_under_version(input: &[u8], version: RuleVersion) -> bool {
     let batch: Batch = (split_tagged_chunks(input).take(TRANSACTION_COUNT_MAX))
         .filter_map(|(tag, payload)| build_transaction(ClientId(u32::from(tag % 3)), payload))
         .collect();
-    let (mut ledger, mut results, mut accounts) = (create_ledger(), Vec::new(), BTreeSet::new());
+    let (mut ledger, mut results, mut accounts) =
+        (create_ledger(version), Vec::new(), BTreeSet::new());
     for transaction in batch.iter() {
         let digest = ledger.compute_digest();
         let result = apply_transaction(&mut ledger, transaction);
         results.push(result);
+        if Operation::decode(transaction.payload)
+            .is_ok_and(|(operation, _)| operation.get_rule_version() > version)
+        {
+            assert_eq!(result, Rejection::MalformedOperation.into());
+        }
         if result != ResultCode::SUCCESS {
             assert_eq!(ledger.compute_digest(), digest);
         } else if let (
@@ -147,7 +158,7 @@ pub fn check_payloads(input: &[u8]) -> bool {
     };
     assert_eq!(accounts.iter().map(read_balance).sum::<i128>(), 0);
 
-    let (mut other, mut batch_results) = (create_ledger(), Vec::new());
+    let (mut other, mut batch_results) = (create_ledger(version), Vec::new());
     apply_declared_columns(&mut other, Position(0), &batch, None, &mut batch_results);
     assert_eq!((&batch_results, other.compute_digest()), (&results, ledger.compute_digest()));
     other.restore_snapshot(&mut &write_snapshot(&ledger)[..]).unwrap();
@@ -229,16 +240,22 @@ pub fn check_snapshot(mut input: &[u8]) -> bool {
 }
 
 pub fn build_snapshot_seeds() -> Vec<Vec<u8>> {
-    vec![write_snapshot(&build_ledger())]
+    let mut first_ledger = create_ledger(RuleVersion::FIRST);
+    apply_operations(&mut first_ledger, build_operations());
+    vec![write_snapshot(&build_ledger()), write_snapshot(&first_ledger)]
 }
 
 fn build_ledger() -> Ledger {
-    let mut ledger = create_ledger();
-    for (client_id, operation) in list_all_operations() {
-        let payload = &encode_payload(&operation, b"");
-        apply_transaction(&mut ledger, Transaction { client_id, id: b"id", payload });
-    }
+    let mut ledger = create_ledger(RuleVersion::NEW_LEDGER);
+    apply_operations(&mut ledger, list_all_operations());
     ledger
+}
+
+fn apply_operations(ledger: &mut Ledger, operations: Vec<(ClientId, Operation)>) {
+    for (client_id, operation) in operations {
+        let payload = &encode_payload(&operation, b"");
+        apply_transaction(ledger, Transaction { client_id, id: b"id", payload });
+    }
 }
 
 fn write_snapshot(ledger: &Ledger) -> Vec<u8> {

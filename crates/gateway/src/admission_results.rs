@@ -18,11 +18,34 @@ const DISCARDED_ENTRY_TIMEOUT: Duration = Duration::from_millis(100);
 /// The timeout of an entry in a lane without a leader, which another gateway may be able to reach.
 const LEADERLESS_ENTRY_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// What a leader states about the time that a request took.
+#[derive(Clone, Copy)]
+pub(super) struct LeaderTiming {
+    /// The planned waits: for a peer to confirm the time, and for the end of the round.
+    pub wait: Duration,
+    pub round_trip: Duration,
+    pub append_queue: Duration,
+}
+
+/// A request that its leader has answered.
+#[derive(Clone, Copy)]
+struct Forward {
+    sent_at: Timestamp,
+    queue_delay: Duration,
+}
+
+impl Forward {
+    /// Returns the time until `now` that was not spent in a measured queue.
+    fn measure_path(self, now: Timestamp) -> Duration {
+        now.duration_since(self.sent_at + self.queue_delay)
+    }
+}
+
 /// The attempts whose IDs are in one entry.
 pub(super) struct EntryWaiters {
     created_at: Timestamp,
-    /// When the first of the attempts was sent to the leader.
-    forwarded_at: Timestamp,
+    /// The request of the first attempt.
+    forward: Forward,
     /// The key is the lane, and the entry's index and term.
     attempts: Vec<Checked<WaitingAttempt>>,
 }
@@ -36,56 +59,42 @@ struct WaitingAttempt {
 }
 
 impl Gateway {
-    /// `slack_us` is the time that remained of the round when `leader` admitted the request, after it had held
-    /// it for `hold_duration`.
     pub(super) fn handle_admission_results(
         &mut self,
         now: Timestamp,
         leader: NodeId,
         request_id: u64,
         admission_results: &[AdmissionResult],
-        slack_us: Option<u32>,
-        hold_duration: Duration,
+        timing: Option<LeaderTiming>,
     ) {
         self.results.expire_results(now);
         let sent_at = self.dispatcher.get_send_time(request_id);
-        if let Some((sent_at, slack_us)) = sent_at.zip(slack_us)
+        let mut forward = Forward { sent_at: sent_at.unwrap_or(now), queue_delay: Duration::ZERO };
+        if let Some((sent_at, timing)) = sent_at.zip(timing)
             && let Some(leader) = self.config.find_node(leader)
         {
-            let cutoff = sent_at + hold_duration + Duration::from_micros(slack_us.into());
+            let cutoff = sent_at + timing.wait;
             let (excess, count) = (now.duration_since(cutoff), admission_results.len());
             self.stage_timer.record_stage(Stage::ForwardRoundTrip, excess, count);
             if leader.region == self.region {
                 self.cutoff.record_sample(cutoff);
             }
-            let round_trip = self.config.get_round_trip(&self.region, &leader.region);
-            let remote_round_trip = (leader.region != self.region).then_some(round_trip);
-            self.congestion.record_leader(
-                remote_round_trip,
-                hold_duration,
-                admission_results.len(),
-            );
-            let positions = admission_results.iter().filter_map(|result| match *result {
-                AdmissionResult::Final { position, .. } => Some(position),
-                AdmissionResult::Pending { .. } | AdmissionResult::Refused(_) => None,
-            });
-            if let Some(position) = positions.min() {
-                let delay = now.duration_since(cutoff + round_trip);
-                let is_old = position < self.sessions.old_end;
-                self.congestion.record_known_ids(now, is_old.then_some(delay));
+            let forward_queue = excess.saturating_sub(timing.round_trip);
+            forward.queue_delay = forward_queue + timing.append_queue;
+            let longest_queue = forward_queue.max(timing.append_queue);
+            self.congestion.record_queue_delay(leader.id, longest_queue, count);
+            let is_known = |result| matches!(result, &AdmissionResult::Final { .. });
+            if admission_results.iter().any(is_known) {
+                self.congestion.record_known_ids(now);
             }
         }
         let attempts = self.dispatcher.take_request(request_id).into_iter().flatten();
         let mut admission_results = admission_results.iter().copied();
         for attempt in attempts {
             match (attempt.map(|attempt| attempt.read_value()), admission_results.next()) {
-                (Some((lane, attempt)), Some(admission_result)) => self.handle_admission_result(
-                    now,
-                    sent_at.unwrap_or(now),
-                    lane,
-                    attempt,
-                    admission_result,
-                ),
+                (Some((lane, attempt)), Some(admission_result)) => {
+                    self.handle_admission_result(now, forward, lane, attempt, admission_result)
+                }
                 (Some((_, attempt)), None) => {
                     self.sessions.finish_status(attempt, SubmitStatus::Unknown)
                 }
@@ -97,7 +106,7 @@ impl Gateway {
     fn handle_admission_result(
         &mut self,
         now: Timestamp,
-        forwarded_at: Timestamp,
+        forward: Forward,
         lane: LaneId,
         attempt: Attempt,
         admission_result: AdmissionResult,
@@ -132,13 +141,13 @@ impl Gateway {
         if let Some(slot) = next_slot {
             let is_same_entry = (slot.header.index, slot.header.term) == (index, term);
             if is_same_entry && duplicate_status == DuplicateStatus::Original {
-                self.congestion.record_latency(now.duration_since(forwarded_at), 1);
+                self.congestion.record_new_ids(now, forward.measure_path(now), 1);
             }
             let position = is_same_entry.then(|| Position(slot.position.0 + u64::from(offset)));
             return self.answer_attempt(attempt, duplicate_status, position);
         }
         let waiters = (self.entries[lane.to_index()].entry((index, term))).or_insert_with(|| {
-            EntryWaiters { created_at: now, forwarded_at, attempts: Vec::with_capacity(32) }
+            EntryWaiters { created_at: now, forward, attempts: Vec::with_capacity(32) }
         });
         waiters.attempts.push(waiter);
         self.waiter_count += 1;
@@ -164,7 +173,7 @@ impl Gateway {
             {
                 let (key, waiters) = entry.remove_entry();
                 if key == ordered_entry {
-                    let latency = now.duration_since(waiters.forwarded_at);
+                    let latency = now.duration_since(waiters.forward.sent_at);
                     let count = waiters.attempts.len() as u64;
                     self.answers.ordering_latency.record_samples(latency, count);
                     self.stage_timer.record_stage(Stage::Ordering, latency, count as usize);
@@ -172,7 +181,8 @@ impl Gateway {
                     if waiters.attempts[0].get_unverified().duplicate_status
                         == DuplicateStatus::Original
                     {
-                        self.congestion.record_latency(latency, waiters.attempts.len());
+                        let path = waiters.forward.measure_path(now);
+                        self.congestion.record_new_ids(now, path, waiters.attempts.len());
                         self.slowness.record_entry(now, latency);
                     }
                 }
@@ -212,7 +222,7 @@ impl Gateway {
             let expired_entries = entries.extract_if(.., |&(index, _), waiters| {
                 let timeout = if self.order.may_have_discarded(lane, index) {
                     DISCARDED_ENTRY_TIMEOUT
-                } else if self.dispatcher.has_leader(now, lane) {
+                } else if self.dispatcher.has_route(now, lane) {
                     ENTRY_TIMEOUT
                 } else {
                     LEADERLESS_ENTRY_TIMEOUT

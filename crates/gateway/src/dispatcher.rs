@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    BatchBuilder, Checked, Endpoint, ForwardChecksum, LaneId, LaneMessage, NodeId, Outbox,
-    RecordChecksum, Refusal, Role, Term, Timestamp, Transaction,
+    BatchBuilder, Checked, Endpoint, ForwardChecksum, ForwardRoute, LaneId, LaneMessage, NodeId,
+    Outbox, RecordChecksum, Refusal, Role, Term, Timestamp, Transaction,
 };
 use lanecast_timing::RoundCutoff;
 
@@ -38,6 +38,8 @@ struct Leadership {
     term: Term,
     /// `LEADER_TIMEOUT` after the last announcement. It affects routing only, never safety.
     expires_at: Timestamp,
+    /// `LEADER_TIMEOUT` after the last offer to relay requests to the leader of `term`.
+    relayed_until: Timestamp,
     /// Until this time, a full disk is given as the reason for having no leader.
     full_disk_until: Timestamp,
 }
@@ -51,6 +53,20 @@ struct LeaderQueue {
     /// The transactions without a reading of their client's clock, and those with one.
     open_requests: [OpenRequest; 2],
     unanswered_bytes: usize,
+    /// The follower that passes the requests on, and when its offer expires.
+    relay: Option<(NodeId, Timestamp)>,
+    /// The last relay through which a request has timed out, and until when its offers are ignored.
+    failed_relay: Option<(NodeId, Timestamp)>,
+}
+
+impl LeaderQueue {
+    /// Returns the first node on the way to `leader`, and that hop.
+    fn select_route(&self, now: Timestamp, leader: NodeId) -> (NodeId, ForwardRoute) {
+        match self.relay.filter(|&(_, expires_at)| now < expires_at) {
+            Some((relay, _)) => (relay, ForwardRoute::ToRelay { leader }),
+            None => (leader, ForwardRoute::Direct),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -65,6 +81,8 @@ struct OpenRequest {
 struct SentRequest {
     /// The key is the request ID.
     leader: Checked<NodeId>,
+    /// The node to which the request was sent: the leader, or a relay.
+    destination: NodeId,
     sent_at: Timestamp,
     byte_count: usize,
     /// One element per transaction.
@@ -111,6 +129,57 @@ impl Dispatcher {
         now < self.leaderships[lane.to_index()].expires_at
     }
 
+    /// Returns whether a follower relays the transactions of `lane`.
+    pub fn has_relay(&self, now: Timestamp, lane: LaneId) -> bool {
+        now < self.leaderships[lane.to_index()].relayed_until
+    }
+
+    /// Returns whether transactions of `lane` reach its leader, directly or through a follower.
+    pub fn has_route(&self, now: Timestamp, lane: LaneId) -> bool {
+        self.has_leader(now, lane) || self.has_relay(now, lane)
+    }
+
+    /// Records that `source` relays requests to the leader of `term` in `lane`. Returns whether that term is new.
+    pub fn handle_relay_offer(
+        &mut self,
+        now: Timestamp,
+        source: NodeId,
+        (lane, term): (LaneId, Term),
+    ) -> bool {
+        let leadership = &mut self.leaderships[lane.to_index()];
+        if now < leadership.expires_at || term < leadership.term {
+            return false;
+        }
+        let LeaderQueue { relay, failed_relay, .. } =
+            self.queues.entry(term.get_owner()).or_default();
+        if failed_relay.is_some_and(|(node, ignored_until)| node == source && now < ignored_until) {
+            return false;
+        }
+        // The first relay stays, because the leader ignores a request that a later one has overtaken.
+        if relay.is_none_or(|(node, expires_at)| node == source || now >= expires_at) {
+            *relay = Some((source, now + LEADER_TIMEOUT));
+        }
+        leadership.relayed_until = now + LEADER_TIMEOUT;
+        std::mem::replace(&mut leadership.term, term) < term
+    }
+
+    /// Sends the next requests for `leader` directly.
+    pub fn end_relay(&mut self, leader: NodeId) {
+        if self.queues.get_mut(&leader).and_then(|queue| queue.relay.take()).is_some() {
+            let leaderships = self.leaderships.iter_mut();
+            for leadership in leaderships.filter(|other| other.term.get_owner() == leader) {
+                leadership.relayed_until = Timestamp::default();
+            }
+        }
+    }
+
+    /// Returns the node that gets the queries for `lane`, and that hop.
+    pub fn find_route(&self, now: Timestamp, lane: LaneId) -> Option<(NodeId, ForwardRoute)> {
+        let leader = self.leaderships[lane.to_index()].term.get_owner();
+        let route = self.queues.get(&leader).map(|queue| queue.select_route(now, leader));
+        self.has_route(now, lane).then(|| route.unwrap_or((leader, ForwardRoute::Direct)))
+    }
+
     pub fn find_leader(&self, now: Timestamp, lane: LaneId) -> Option<Endpoint> {
         let node = self.leaderships[lane.to_index()].term.get_owner();
         self.has_leader(now, lane).then_some(Endpoint { node, role: Role::Lane })
@@ -135,6 +204,7 @@ impl Dispatcher {
             let leadership = &mut self.leaderships[lane.to_index()];
             if term > leadership.term {
                 changed_lanes.push(lane);
+                leadership.relayed_until = Timestamp::default();
             }
             if term >= leadership.term {
                 (leadership.term, leadership.expires_at) = (term, now + LEADER_TIMEOUT);
@@ -160,7 +230,7 @@ impl Dispatcher {
         outbox: &mut Outbox,
     ) -> Result<(), Refusal> {
         let leadership = self.leaderships[lane.to_index()];
-        if now >= leadership.expires_at {
+        if now >= leadership.expires_at.max(leadership.relayed_until) {
             let is_disk_full = now < leadership.full_disk_until;
             return Err(if is_disk_full { Refusal::DiskFull } else { Refusal::Unavailable });
         }
@@ -245,6 +315,14 @@ impl Dispatcher {
         while let Some((&request_id, request)) = self.requests.first_key_value()
             && now.duration_since(request.sent_at) >= REQUEST_TIMEOUT
         {
+            let (leader, destination) =
+                (request.leader.read_with_key(request_id), request.destination);
+            let queue = self.queues.entry(leader).or_default();
+            // A follower may hear the leader, and be unable to send to it.
+            if queue.relay.is_some_and(|(relay, _)| relay == destination) {
+                queue.failed_relay = Some((destination, now + LEADER_TIMEOUT));
+                self.end_relay(leader);
+            }
             let attempts = self.take_request(request_id).into_iter().flatten();
             attempts.flatten().for_each(|attempt| abandon(attempt.read_value().1));
         }
@@ -275,11 +353,15 @@ impl Dispatcher {
         let checksum = std::mem::take(&mut request.checksum).bind_request(request_id);
         let batch = request.batch.take_batch();
         let client_unix_ms = request.client_unix_ms.take();
-        let message = LaneMessage::Forward { request_id, client_unix_ms, lanes, checksum, batch };
-        outbox.send_message(Endpoint { node: leader, role: Role::Lane }, message);
+        let (node, route) = queue.select_route(now, leader);
+        let message =
+            LaneMessage::Forward { route, request_id, client_unix_ms, lanes, checksum, batch };
+        outbox.send_message(Endpoint { node, role: Role::Lane }, message);
         let leader = Checked::with_key(request_id, leader);
-        self.requests
-            .insert(request_id, SentRequest { leader, sent_at: now, byte_count, attempts });
+        self.requests.insert(
+            request_id,
+            SentRequest { leader, destination: node, sent_at: now, byte_count, attempts },
+        );
     }
 }
 

@@ -39,7 +39,7 @@ use lanecast_protocol::{
 };
 use lanecast_timing::{CalibratedClock, RoundCutoff};
 
-use admission_results::EntryWaiters;
+use admission_results::{EntryWaiters, LeaderTiming};
 use congestion::{CongestionControl, Windows};
 use dispatcher::Dispatcher;
 use lookups::Lookups;
@@ -123,7 +123,7 @@ impl Gateway {
             region: node.region.clone(),
             lookups: Lookups::new(first_request_id),
             order: OrderView::new(&config, node, now),
-            results: ResultTracker::new(config.rank_result_sources(node), now),
+            results: ResultTracker::new(&config, node, now),
             status_hold: StatusHold::new(config.get_round_duration()),
             entries: config.lanes.iter().map(|_| BTreeMap::new()).collect(),
             waiter_count: 0,
@@ -181,6 +181,11 @@ impl Gateway {
     pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
         let now = self.clock.poll(now, outbox);
         self.lookups.poll(now, &self.order, &self.results, outbox);
+        // Each request then has one round of a paced client's attempts, whenever the answers arrive.
+        if self.queued_bytes > 0 && self.dispatcher.get_flush_time().is_some_and(|time| time <= now)
+        {
+            self.drain_queues(now, outbox);
+        }
         let response_count = outbox.responses.len();
         if now >= self.next_flush {
             self.flush_answers(now, outbox);
@@ -253,7 +258,7 @@ impl Gateway {
         if let Some(node) = node {
             self.clock.update_config(&config, node);
             self.order.update_config(&config, node, now);
-            self.results.update_replicas(config.rank_result_sources(node), now);
+            self.results.update_replicas(&config, node, now);
         }
         self.sessions.is_draining = node.is_none_or(|node| node.draining);
         self.sessions.update_limits(&config.limits);
@@ -275,15 +280,22 @@ impl Gateway {
                 ref admission_results,
                 slack_us,
                 held_us,
+                round_trip_us,
+                append_queue_us,
                 ..
             } => {
+                let convert_us = |duration_us: u32| Duration::from_micros(duration_us.into());
+                let timing = slack_us.map(|slack_us| LeaderTiming {
+                    wait: convert_us(held_us) + convert_us(slack_us),
+                    round_trip: convert_us(round_trip_us),
+                    append_queue: convert_us(append_queue_us),
+                });
                 self.handle_admission_results(
                     now,
                     source.node,
                     request_id,
                     admission_results,
-                    slack_us,
-                    Duration::from_micros(held_us.into()),
+                    timing,
                 );
             }
             GatewayMessage::Summary(ref summary) => self.handle_summary(now, source, summary),
@@ -302,6 +314,9 @@ impl Gateway {
                         .iter_lanes()
                         .filter(|lane| lane.1.members.contains(&source.node));
                     lanes.for_each(|(lane, _)| self.dispatcher.record_full_disk(now, lane));
+                }
+                if !self.reachability.is_unreachable(source.node) {
+                    self.dispatcher.end_relay(source.node);
                 }
                 let changed_lanes =
                     self.dispatcher.handle_leaderships(now, source.node, leaderships);
@@ -331,6 +346,15 @@ impl Gateway {
             GatewayMessage::LinkProbe { is_answered } => {
                 self.handle_link_probe(now, source.node, is_answered);
                 outbox.send_message(source, LaneMessage::LinkReply);
+                let is_member = |lane: lanecast_protocol::LaneId| {
+                    self.config.lanes[lane.to_index()].members.contains(&source.node)
+                };
+                if self.iter_unreachable_lanes().any(is_member) {
+                    outbox.send_message(source, LaneMessage::RelayRequest);
+                }
+            }
+            GatewayMessage::RelayOffer { ref leaderships } => {
+                self.handle_relay_offer(now, source.node, leaderships);
             }
             GatewayMessage::RateReply { sent_at, time } => {
                 self.clock.handle_reply(raw_now, source, sent_at, time);

@@ -11,7 +11,7 @@ use lanecast_protocol::{
     SessionId, SubmitStatus, Timestamp, TokenBucket,
 };
 
-use crate::congestion::{Usage, UsualRate, Windows};
+use crate::congestion::{BURST_MIN, Usage, Windows};
 use crate::sessions::Attempt;
 
 /// The cost of an old ID in addition to its record bytes: a random read of the ID index takes as
@@ -60,7 +60,6 @@ pub struct Quota {
     unanswered_bytes: usize,
     /// Its completions are those since the last [`Quotas::take_usage`].
     usage: Usage,
-    usual_rate: UsualRate,
     backlogged_until: Timestamp,
     /// The cost that pacing has yet to allow for. The cost that may be forwarded now is the burst
     /// size minus this value.
@@ -92,16 +91,16 @@ impl Quota {
         if is_head_request { &mut self.head_tokens } else { &mut self.lookup_tokens }
     }
 
-    /// Call it before `check_admission`. A client that has met a full window waits until half of a
-    /// burst fits, so that it gets few and large answers. A burst can exceed the window, and only answers
-    /// change either, so the wait must end without any.
+    /// Call it before `check_admission`. A client that has met a full window waits until half of the least
+    /// burst fits, so that a small one gets few and large answers. A longer wait would give a large one two rounds'
+    /// worth in one round. A burst can exceed the window, and only answers change either, so the wait must end without any.
     pub fn advance_pacing(&mut self, now: Timestamp, windows: &Windows) {
         let elapsed = now.duration_since(std::mem::replace(&mut self.paced_at, now));
         let debt = self.pacing_debt.min(windows.burst + f64::from(u16::MAX));
         self.pacing_debt = (debt - windows.cost_per_s * elapsed.as_secs_f64()).max(0.0);
         let room = (windows.client - self.usage.unanswered_cost as f64)
             .min(windows.burst - self.pacing_debt);
-        self.is_waiting &= room < windows.burst.min(windows.client) / 2.0;
+        self.is_waiting &= room < windows.burst.min(windows.client).min(BURST_MIN) / 2.0;
     }
 
     fn is_backlogged(&self, now: Timestamp) -> bool {
@@ -203,7 +202,6 @@ impl Quota {
 pub struct Quotas {
     indexes: BTreeMap<ClientId, QuotaIndex>,
     quotas: Vec<Quota>,
-    usage_taken_at: Timestamp,
 }
 
 impl Quotas {
@@ -235,16 +233,13 @@ impl Quotas {
     /// Returns the usage of all clients, and that of the one which has completed the most.
     pub fn take_usage(&mut self, now: Timestamp) -> (Usage, Usage) {
         let (mut total, mut largest) = (Usage::default(), Usage::default());
-        let elapsed = now.duration_since(std::mem::replace(&mut self.usage_taken_at, now));
         for quota in &mut self.quotas {
-            let is_backlogged = quota.is_backlogged(now);
-            quota.usual_rate.record_interval(elapsed, quota.usage.position_count, is_backlogged);
-            let has_deficit = quota.usual_rate.has_deficit();
-            let usage = Usage { is_backlogged, has_deficit, ..quota.usage };
+            let usage = Usage { is_backlogged: quota.is_backlogged(now), ..quota.usage };
             quota.usage = Usage { unanswered_cost: usage.unanswered_cost, ..Usage::default() };
             total.unanswered_cost += usage.unanswered_cost;
             total.is_backlogged |= usage.is_backlogged;
             total.completed_cost += usage.completed_cost;
+            total.position_count += usage.position_count;
             total.ordered_count += usage.ordered_count;
             total.ordered_bytes += usage.ordered_bytes;
             largest = std::cmp::max_by_key(largest, usage, |usage| usage.completed_cost);
@@ -286,7 +281,7 @@ fn divide_window(mut demands: Vec<f64>, window: f64) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use lanecast_protocol::{ClusterConfig, OrderPoint};
+    use lanecast_protocol::{ClusterConfig, NodeId, Position};
 
     use super::*;
     use crate::congestion::CongestionControl;
@@ -300,15 +295,16 @@ lanes = [{ home_region = "east", members = [1] }]
 "#;
 
     /// Returns the windows in each interval of a flood. All latencies are half a round, except the one
-    /// that starts the flood.
+    /// that starts the flood, which includes a queue.
     fn list_flood_windows() -> Vec<Windows> {
         let config = ClusterConfig::from_toml(CLUSTER_FILE).unwrap();
         let mut congestion = CongestionControl::new(&config, "east");
-        let mut end = OrderPoint::default();
+        let mut end = Position(0);
         let run_interval = |index: u64| {
             let now = Timestamp(index * 32_000);
-            congestion.record_latency(Duration::from_millis(if index == 100 { 50 } else { 4 }), 1);
-            congestion.is_update_due(now);
+            let queue_delay = Duration::from_millis(if index == 100 { 46 } else { 0 });
+            congestion.record_queue_delay(NodeId(1), queue_delay, 1);
+            congestion.record_new_ids(now, Duration::from_millis(4), 1);
             let window = congestion.get_windows(|total| (total, false)).client as usize;
             let completed_cost = if index < 100 { 250 } else { (4 * window).min(2_000_000) };
             let usage = Usage {
@@ -318,11 +314,10 @@ lanes = [{ home_region = "east", members = [1] }]
                 ordered_bytes: completed_cost,
                 position_count: completed_cost as u64 / 250,
                 is_backlogged: index >= 100,
-                ..Usage::default()
             };
-            end.position.0 += usage.ordered_count + 1;
-            end.round.0 += 4;
-            congestion.update_windows(now, end, usage, usage);
+            end.0 += usage.ordered_count + 1;
+            let total = Usage { position_count: usage.position_count + 1, ..usage };
+            congestion.update_windows(now, end, total, usage);
             congestion.get_windows(|total| (total, false))
         };
         Vec::from_iter((0..200).map(run_interval)).split_off(100)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lanecast_protocol::{LaneId, NodeId, SubmitStatus, Timestamp};
+use lanecast_protocol::{LaneId, NodeId, SubmitStatus, Term, Timestamp};
 
 use crate::Gateway;
 
@@ -25,7 +25,38 @@ pub struct Reachability {
     replica_loss_time: Option<Timestamp>,
 }
 
+impl Reachability {
+    /// Returns whether the probes of `node` show that it does not receive this gateway's messages.
+    pub fn is_unreachable(&self, node: NodeId) -> bool {
+        matches!(self.unanswered_probes.get(&node), Some((_, true)))
+    }
+}
+
 impl Gateway {
+    /// Iterates over the lanes that advance without a leader that this gateway reaches.
+    pub(super) fn iter_unreachable_lanes(&self) -> impl Iterator<Item = LaneId> {
+        let times = self.reachability.leaderless_times.iter();
+        let times = times.filter(|(_, time)| self.advanced_at >= **time + LEADERLESS_DURATION_MIN);
+        times.map(|(&lane, _)| lane)
+    }
+
+    /// Takes the offer of the follower `source` for the lanes that this gateway cannot reach.
+    pub(super) fn handle_relay_offer(
+        &mut self,
+        now: Timestamp,
+        source: NodeId,
+        leaderships: &[(LaneId, Term)],
+    ) {
+        let mut changed_lanes = Vec::from_iter(self.iter_unreachable_lanes());
+        changed_lanes.retain(|&lane| {
+            let offer = leaderships.iter().find(|offer| offer.0 == lane);
+            offer.is_some_and(|&offer| self.dispatcher.handle_relay_offer(now, source, offer))
+        });
+        if !changed_lanes.is_empty() {
+            self.handle_new_leaders(now, &changed_lanes);
+        }
+    }
+
     /// `is_answered` states whether `source` has received a reply since its previous probe.
     pub(super) fn handle_link_probe(&mut self, now: Timestamp, source: NodeId, is_answered: bool) {
         let probes = &mut self.reachability.unanswered_probes;
@@ -40,13 +71,14 @@ impl Gateway {
     }
 
     /// If `leader` does not receive this gateway's messages, refuses new attempts for its lanes and
-    /// abandons those in flight. Clients then use another gateway.
+    /// abandons those in flight, unless a follower relays them. Clients then use another gateway.
     pub(super) fn drop_unreachable_leader(&mut self, now: Timestamp, leader: NodeId) {
-        if !matches!(self.reachability.unanswered_probes.get(&leader), Some((_, true))) {
+        if !self.reachability.is_unreachable(leader) {
             return;
         }
         let lanes = self.config.iter_lanes().map(|(lane, _)| lane).filter(|&lane| {
             self.dispatcher.find_leader(now, lane).is_some_and(|endpoint| endpoint.node == leader)
+                && !self.dispatcher.has_relay(now, lane)
         });
         self.dispatcher.abandon_lanes(&Vec::from_iter(lanes), |attempt| {
             self.sessions.finish_status(attempt, SubmitStatus::Unknown);
@@ -68,9 +100,7 @@ impl Gateway {
                 times.entry(lane).or_insert(now);
             }
         }
-        let times =
-            times.iter().filter(|(_, time)| self.advanced_at >= **time + LEADERLESS_DURATION_MIN);
-        let lanes = Vec::from_iter(times.map(|(&lane, _)| lane));
+        let lanes = Vec::from_iter(self.iter_unreachable_lanes());
         self.sessions.set_outages(|router| {
             lacks_results || lanes.iter().any(|lane| router.get_lanes().contains(lane))
         });

@@ -10,7 +10,8 @@ use std::ops::Range;
 
 use lanecast_merge::Subscription;
 use lanecast_protocol::{
-    Checked, CommitTime, Endpoint, Outbox, Position, ReplicaMessage, ResultCode, Timestamp,
+    Checked, ClusterConfig, CommitTime, Endpoint, NodeConfig, Outbox, Position, ReplicaMessage,
+    ResultCode, Role, Timestamp,
 };
 
 use super::sessions::{Attempt, Sessions};
@@ -46,10 +47,19 @@ pub struct ResultTracker {
 }
 
 impl ResultTracker {
-    pub fn new(ranked_replicas: Vec<Endpoint>, now: Timestamp) -> ResultTracker {
+    pub fn new(config: &ClusterConfig, node: &NodeConfig, now: Timestamp) -> ResultTracker {
+        ResultTracker::with_subscription(Subscription::for_replicas(
+            config,
+            node,
+            Role::Gateway,
+            now,
+        ))
+    }
+
+    fn with_subscription(subscription: Subscription) -> ResultTracker {
         ResultTracker {
-            fallback_replicas: ranked_replicas.iter().copied().collect(),
-            subscription: Subscription::new(ranked_replicas, now),
+            fallback_replicas: subscription.iter_producers().collect(),
+            subscription,
             window: ResultWindow::default(),
             waiters: VecDeque::new(),
             lookups: BTreeMap::new(),
@@ -62,10 +72,10 @@ impl ResultTracker {
     }
 
     /// Also empties the window, because a new cluster file may start an epoch or change the primary state machine.
-    pub fn update_replicas(&mut self, ranked_replicas: Vec<Endpoint>, now: Timestamp) {
+    pub fn update_replicas(&mut self, config: &ClusterConfig, node: &NodeConfig, now: Timestamp) {
         self.window = ResultWindow::default();
-        self.fallback_replicas = ranked_replicas.iter().copied().collect();
-        self.subscription = Subscription::new(ranked_replicas, now);
+        self.subscription = Subscription::for_replicas(config, node, Role::Gateway, now);
+        self.fallback_replicas = self.subscription.iter_producers().collect();
     }
 
     /// Returns the highest position that a replica has reported as its end.
@@ -208,7 +218,7 @@ impl ResultTracker {
 mod tests {
     use std::collections::BTreeSet;
 
-    use lanecast_protocol::{NodeId, NodeMessage, Role, SessionId};
+    use lanecast_protocol::{NodeId, NodeMessage, SessionId};
 
     use super::*;
 
@@ -217,7 +227,8 @@ mod tests {
     fn count_asked_replicas(lookup_count: usize) -> usize {
         let replicas = (1..=4).map(|id| Endpoint { node: NodeId(id), role: Role::Replica });
         let replicas = Vec::from_iter(replicas);
-        let mut tracker = ResultTracker::new(replicas.clone(), Timestamp(0));
+        let mut tracker =
+            ResultTracker::with_subscription(Subscription::new(replicas.clone(), Timestamp(0)));
         let (mut sessions, end) = (Sessions::default(), Position(lookup_count as u64));
         let (session, quota) = (SessionId(1), Default::default());
         let attempt = Attempt { session, tag: 0, record_bytes: 0, index_cost: 0, quota };

@@ -93,7 +93,7 @@ impl Gateway {
 
     /// Resizes the windows after answers, and forwards what now fits.
     pub(super) fn drain_queues(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        let (end, quotas) = (self.order.get_end(), &mut self.sessions.quotas);
+        let (end, quotas) = (self.order.get_end().position, &mut self.sessions.quotas);
         if self.congestion.is_update_due(now) {
             let (total, largest) = quotas.take_usage(now);
             self.congestion.update_windows(now, end, total, largest);
@@ -138,7 +138,7 @@ impl Gateway {
                         break 'attempt Some(Err(refusal));
                     }
                     let lane = session.router.select_lane(transaction.id);
-                    if self.dispatcher.has_leader(now, lane) {
+                    if self.dispatcher.has_route(now, lane) {
                         if is_admission_stopped {
                             break 'attempt Some(Err(outage.unwrap_or(Refusal::Busy)));
                         }

@@ -94,6 +94,8 @@ impl Harness {
             admission_results,
             slack_us: None,
             held_us: 0,
+            round_trip_us: 0,
+            append_queue_us: 0,
         };
         self.send_message(Role::Lane, message);
 

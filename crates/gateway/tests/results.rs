@@ -89,6 +89,8 @@ impl Harness {
             admission_results,
             slack_us: None,
             held_us: 0,
+            round_trip_us: 0,
+            append_queue_us: 0,
         };
         let mut responses = self.send_message(1, Role::Lane, message).responses.into_iter();
         let answers = responses.find_map(|(_, response)| match response {

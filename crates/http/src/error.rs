@@ -27,6 +27,9 @@ pub(crate) struct ErrorBody {
     /// The index, from 0, of the wrong element of a batch or lookup.
     #[serde(skip_serializing_if = "Option::is_none")]
     index: Option<usize>,
+    /// The invalid transactions of a batch after the one at `index`, in ascending order.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    further_errors: Option<Vec<ElementError>>,
     /// The first position that a subscription or a statement can start from.
     #[serde(skip_serializing_if = "Option::is_none")]
     earliest_position: Option<String>,
@@ -36,6 +39,24 @@ pub(crate) struct ErrorBody {
     /// The `epoch` to pass with `resume_position`.
     #[serde(skip_serializing_if = "Option::is_none")]
     resume_epoch: Option<String>,
+}
+
+/// Why one transaction of a batch is invalid.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub(crate) struct ElementError {
+    error: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    field: Option<String>,
+    index: usize,
+}
+
+impl ErrorBody {
+    /// Adds `error`, which has the `index` of a later transaction.
+    pub fn push_further_error(&mut self, error: ApiError) {
+        let ErrorBody { error, field, index, .. } = *error.body;
+        let index = index.expect("an error in a batch has an index");
+        self.further_errors.get_or_insert_default().push(ElementError { error, field, index });
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -1,6 +1,7 @@
 //! Keeps a lane node's round clock in step with the others', through the aggregators, and learns
 //! the delays between regions from the same exchange.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use lanecast_merge::{RoundClock, rank_root_aggregators};
@@ -8,6 +9,7 @@ use lanecast_protocol::{
     AggregatorMessage, ClockReply, ClusterConfig, Endpoint, NodeConfig, Outbox, Round, Timestamp,
 };
 
+use crate::estimators::WindowedMax;
 use crate::region_delays::RegionDelays;
 
 /// No leader closes a round further ahead of its clock than this, unless regions are very far apart.
@@ -26,6 +28,7 @@ struct RoundTrip {
     /// Whether a sample has started after the first one ended. The samples before it may all include
     /// the connection's set-up, or the same pause.
     is_confirmed: bool,
+    recent_shortest: WindowedMax<Reverse<Duration>>,
 }
 
 impl RoundTrip {
@@ -35,6 +38,7 @@ impl RoundTrip {
             self.is_confirmed |= self.samples.is_some_and(|(first_end, _)| sent_at >= first_end);
             let (_, shortest) = self.samples.get_or_insert((now, sample));
             *shortest = sample.min(*shortest);
+            self.recent_shortest.record_sample(now, Reverse(sample));
         }
     }
 
@@ -124,6 +128,16 @@ impl ClockSync {
         if self.get_round_end(now, round) > now + LOOKAHEAD_MAX {
             self.clock.advance_to_round(now, round);
         }
+    }
+
+    /// Returns by how much the shortest round trip of the last second exceeds the shortest one ever, to the
+    /// aggregators of `region`.
+    pub fn get_round_trip_rise(&self, region: usize) -> Duration {
+        let rises = self.peers.iter().filter(|peer| peer.region == region).filter_map(|peer| {
+            let RoundTrip { samples, recent_shortest, .. } = &peer.round_trip;
+            Some(recent_shortest.get_max().0.saturating_sub((*samples)?.1))
+        });
+        rises.min().unwrap_or_default()
     }
 
     /// Restarts the measurement of round trips, after the clock's rate has changed.

@@ -6,6 +6,9 @@ use lanecast_protocol::{Batch, ColumnCompression, PayloadSplit, Settings, Stored
 
 /// A smaller batch saves too little for the fixed cost of an attempt, or of the columns' header.
 const BATCH_BYTES_MIN: usize = 1 << 10;
+/// Fewer operations are not compressed by themselves. Every replica would spend more time on the tables of
+/// their frame than on the bytes that it saves.
+const OPERATION_COUNT_MIN: u32 = 100;
 /// The share of a batch that compressing its rows, or one column, must remove.
 const SAVING_PERCENT_MIN: usize = 20;
 /// The most batches between two attempts.
@@ -42,7 +45,7 @@ pub struct BatchCompressor {
 
 impl BatchCompressor {
     /// Returns the columns of `split`, or rows if there is none or `batch` is small. With `has_apply_only_replicas`,
-    /// the operations are all that most replicas receive, and so are compressed whatever their share of `batch`.
+    /// the operations are all that most replicas receive, and so many of them are compressed whatever their share of `batch`.
     pub fn encode_batch(
         &mut self,
         batch: Batch,
@@ -55,9 +58,11 @@ impl BatchCompressor {
         if byte_count < BATCH_BYTES_MIN || batch.find_control_record().is_some() {
             return batch.into();
         }
+        let compresses_operations =
+            has_apply_only_replicas && batch.get_count() >= OPERATION_COUNT_MIN;
         let mut compression = ColumnCompression {
             saving_bytes_min: usize::MAX,
-            operation_saving_percent_min: has_apply_only_replicas.then_some(SAVING_PERCENT_MIN),
+            operation_saving_percent_min: compresses_operations.then_some(SAVING_PERCENT_MIN),
         };
         if self.remaining_batch_count > 0 || !budget.try_spend(byte_count) {
             self.remaining_batch_count = self.remaining_batch_count.saturating_sub(1);
@@ -156,6 +161,21 @@ mod tests {
                 assert_eq!(sent_bytes < 200, compression && has_apply_only);
             }
             assert_eq!(compressor.backoff_batch_count, if compression { 7 } else { 0 });
+        }
+    }
+
+    #[test]
+    fn few_operations_stay_plain() {
+        const SPLIT: PayloadSplit =
+            PayloadSplit(&[OperationLayout { tag: 0, fixed_bytes: 25, item_bytes: 0 }]);
+        let transaction = Transaction { client_id: ClientId(1), id: b"id", payload: &[0; 25] };
+        for count in [OPERATION_COUNT_MIN - 1, OPERATION_COUNT_MIN] {
+            let budget = CompressionBudget::default();
+            budget.start_round(&Settings::default());
+            let mut compressor = BatchCompressor { remaining_batch_count: 1, ..Default::default() };
+            let batch = Batch::from_iter((0..count).map(|_| transaction));
+            let stored = compressor.encode_batch(batch, Some(SPLIT), true, &budget);
+            assert_eq!(stored.is_compressed(), count == OPERATION_COUNT_MIN);
         }
     }
 

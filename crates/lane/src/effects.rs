@@ -57,8 +57,8 @@ pub struct DiskRead {
     pub last_index: LogIndex,
     pub bytes_max: usize,
     pub(crate) consumer: Consumer,
-    /// The catch-up queue that is charged for the read, if any.
-    pub(crate) queue_index: Option<usize>,
+    /// Whether the followers' budget is charged for the read.
+    pub(crate) is_paced: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -44,6 +44,8 @@ pub struct Health {
     degradation: Option<(DegradationCause, Timestamp)>,
     /// The end of the last or the current hold-off.
     healthy_since: Timestamp,
+    /// The full length of the last hold-off.
+    hold_off: Duration,
     recent_degradation_count: usize,
     degradation_count: u64,
     pub stutter: StutterMonitor,
@@ -59,6 +61,7 @@ impl Health {
             transfer_window_end: now,
             degradation: None,
             healthy_since: now + Duration::from_secs(HOLD_OFFS_S[0]),
+            hold_off: Duration::ZERO,
             recent_degradation_count: 0,
             degradation_count: 0,
             stutter: StutterMonitor::default(),
@@ -108,9 +111,7 @@ impl Health {
             if is_disconnected || lateness > peers.get_lateness_threshold(true) {
                 self.healthy_since = self.healthy_since + HOLD_OFF_EXTENSION;
             }
-            let index = if peers.is_fleet_slow() { 0 } else { self.recent_degradation_count - 1 };
-            self.healthy_since =
-                self.healthy_since.clamp(now, now + Duration::from_secs(HOLD_OFFS_S[index]));
+            self.healthy_since = self.healthy_since.clamp(now, now + self.hold_off);
             if now >= self.healthy_since {
                 tracing::info!(degraded_time = ?now.duration_since(started_at), "node healthy again");
                 self.degradation = None;
@@ -122,18 +123,22 @@ impl Health {
     fn start_degradation(&mut self, now: Timestamp, peers: &PeerMonitor) {
         let forgotten_count =
             now.duration_since(self.healthy_since).div_duration_f64(FORGETTING_INTERVAL) as usize;
-        self.recent_degradation_count =
-            (self.recent_degradation_count.saturating_sub(forgotten_count) + 1)
-                .min(HOLD_OFFS_S.len());
+        let previous_count = self.recent_degradation_count.saturating_sub(forgotten_count);
+        // A degradation in a slow fleet says nothing about this node, so it is no relapse.
+        let (index, count) = match peers.is_fleet_slow() {
+            true => (0, previous_count),
+            false => (previous_count.min(HOLD_OFFS_S.len() - 1), previous_count + 1),
+        };
+        self.recent_degradation_count = count.min(HOLD_OFFS_S.len());
         self.degradation_count += 1;
         // Only the network can have delayed a node that its followers left while it was on time.
         let (lateness, cause) = self.lateness.get_max();
         let is_explained = lateness > peers.get_timeout() / 2;
         let cause = if is_explained { cause } else { DegradationCause::Network };
-        let hold_off_s = HOLD_OFFS_S[self.recent_degradation_count - 1];
+        let hold_off_s = HOLD_OFFS_S[index];
         tracing::warn!(%cause, ?lateness, hold_off_s, "node degraded");
-        (self.degradation, self.healthy_since) =
-            (Some((cause, now)), now + Duration::from_secs(hold_off_s));
+        self.hold_off = Duration::from_secs(hold_off_s);
+        (self.degradation, self.healthy_since) = (Some((cause, now)), now + self.hold_off);
     }
 
     pub fn is_degraded(&self) -> bool {
@@ -221,9 +226,13 @@ mod tests {
         assert_eq!(find_hold_off_end(None), Some(13));
     }
 
-    /// An open bug: see `journal/bug-full-size-churn.md`.
     #[test]
-    #[should_panic(expected = "the hold-off has ended in second=Some(8)")]
+    fn degradation_in_a_slow_fleet_is_no_relapse() {
+        assert_eq!(find_hold_off_end(Some(4)), Some(7));
+        assert_eq!(find_hold_off_end(Some(0)), Some(7));
+    }
+
+    #[test]
     fn hold_off_outlasts_a_moment_in_which_the_fleet_is_slow() {
         let second = find_hold_off_end(Some(5));
         assert_eq!(second, Some(13), "the hold-off has ended in second={second:?}");

@@ -2,7 +2,9 @@
 
 mod completions;
 mod control;
+mod egress;
 mod feeds;
+mod forward_relay;
 mod forwards;
 mod inputs;
 mod poll;
@@ -23,8 +25,10 @@ use lanecast_timing::CalibratedClock;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+pub(crate) use self::forward_relay::ReplyPath;
 use self::timeliness::WorkerTimers;
 use crate::Effects;
+use crate::append_window::AppendWindow;
 use crate::catch_up::CatchUpScheduler;
 use crate::clock_sync::ClockSync;
 use crate::consensus::Member;
@@ -32,6 +36,7 @@ use crate::disk_check::DiskCheck;
 use crate::effects::WalWrite;
 use crate::expiry::OperatorSessions;
 use crate::forward_filter::ForwardFilter;
+use crate::gateway_schedule::GatewaySchedule;
 use crate::group_commit::GroupCommit;
 use crate::health::Health;
 use crate::host_context::HostContext;
@@ -71,12 +76,11 @@ pub struct LaneHost {
     lane_indexes: Vec<Option<usize>>,
     context: HostContext,
     catch_up: CatchUpScheduler,
-    gateways: Vec<Endpoint>,
+    append_window: AppendWindow,
+    gateways: GatewaySchedule,
     /// The other lane nodes of this region.
     local_peers: Vec<Endpoint>,
     worker_timers: WorkerTimers,
-    next_announcement: Timestamp,
-    next_remote_announcement: Timestamp,
     /// The requests that wait for a peer to confirm the time, each with its arrival.
     held_forwards: VecDeque<(Timestamp, forwards::ForwardRequest)>,
     /// The size of the batches in `held_forwards`, and in ID commands that have not completed.
@@ -118,7 +122,8 @@ impl LaneHost {
             order_lag: OrderLagMonitor::default(),
             lane_indexes: vec![None; config.lanes.len()],
             unhosted_lanes: recovery.lanes,
-            catch_up: CatchUpScheduler::new(config.get_round_duration()),
+            catch_up: CatchUpScheduler::new(),
+            append_window: AppendWindow::default(),
             context: HostContext {
                 config: config.clone(),
                 clock_sync,
@@ -145,10 +150,8 @@ impl LaneHost {
             },
             node: node.id,
             local_peers: Vec::new(),
-            gateways: Vec::new(),
+            gateways: GatewaySchedule::default(),
             worker_timers: WorkerTimers::default(),
-            next_announcement: now,
-            next_remote_announcement: now,
             held_forwards: VecDeque::new(),
             id_queue_bytes: 0,
         };

@@ -301,17 +301,12 @@ impl IdBackfill {
         }
     }
 
-    pub fn handle_request(
-        &mut self,
-        peer: NodeId,
-        gap: IdGap,
-        first_key: IdKey,
-        effects: &mut Effects,
-    ) {
-        if self.served_peers.iter().filter(|&&other| other == peer).count() < WINDOW_CHUNK_COUNT {
-            self.served_peers.push(peer);
-            effects.transfer_commands.push(TransferCommand::Export { peer, gap, first_key });
-        }
+    /// Returns whether the window of `peer` has room for another request. The caller must then export its chunk.
+    pub fn accept_request(&mut self, peer: NodeId) -> bool {
+        let request_count = self.served_peers.iter().filter(|&&other| other == peer).count();
+        let is_accepted = request_count < WINDOW_CHUNK_COUNT;
+        self.served_peers.extend(is_accepted.then_some(peer));
+        is_accepted
     }
 
     pub fn handle_exported(

@@ -83,6 +83,8 @@ pub struct AdmissionLookup {
     /// How long the request has waited for a peer to confirm the time.
     pub held_us: u32,
     pub gateway: NodeId,
+    /// The follower that has passed the request on.
+    pub relay: Option<NodeId>,
     pub request_id: u64,
     pub lanes: Vec<LaneId>,
     pub batch: Batch,

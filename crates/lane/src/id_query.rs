@@ -11,11 +11,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use lanecast_protocol::{
-    Endpoint, GatewayMessage, IdHasher, IdQuery, IdQueryReply, IdQueryResult, LOOKUP_ID_COUNT_MAX,
-    LaneId, LogIndex, Outbox, ReadConfirmation, Refusal, Term, Timestamp, TokenBucket,
+    GatewayMessage, IdHasher, IdQuery, IdQueryReply, IdQueryResult, LOOKUP_ID_COUNT_MAX, LaneId,
+    LogIndex, Outbox, ReadConfirmation, Refusal, Term, Timestamp, TokenBucket,
 };
 
 use crate::consensus::Member;
+use crate::host::ReplyPath;
 use crate::host_context::HostContext;
 use crate::lane::Lane;
 use crate::searched_ids::SearchedIds;
@@ -32,7 +33,7 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A query on its way through the ID index.
 #[derive(Debug)]
 pub struct ClientLookup {
-    gateway: Endpoint,
+    path: ReplyPath,
     query: IdQuery,
     /// The number of lookups that the host had issued before this one.
     sequence: u64,
@@ -41,8 +42,8 @@ pub struct ClientLookup {
 }
 
 impl ClientLookup {
-    pub(crate) fn new(gateway: Endpoint, query: IdQuery) -> ClientLookup {
-        ClientLookup { gateway, query, sequence: 0, ids: SearchedIds::default() }
+    pub(crate) fn new(path: ReplyPath, query: IdQuery) -> ClientLookup {
+        ClientLookup { path, query, sequence: 0, ids: SearchedIds::default() }
     }
 
     pub(crate) fn get_lane(&self) -> LaneId {
@@ -91,16 +92,14 @@ impl ClientLookup {
     }
 
     fn send_unconfirmed(&self, query_results: Vec<IdQueryResult>, outbox: &mut Outbox) {
-        outbox.send_message(
-            self.gateway,
-            GatewayMessage::IdQueryReply(self.build_reply(query_results)),
-        );
+        let reply = GatewayMessage::IdQueryReply(self.build_reply(query_results));
+        outbox.messages.push(self.path.route_reply(reply));
     }
 }
 
 /// A reply that gets `confirmation` once the leader of `term` has committed past `last_index`.
 struct UnconfirmedReply {
-    gateway: Endpoint,
+    path: ReplyPath,
     reply: IdQueryReply,
     confirmation: ReadConfirmation,
     term: Term,
@@ -195,7 +194,7 @@ impl IdQueries {
         }
         let (last, end) = (member.get_log().get_last(), context.order.get_end().position);
         replies.push_back(UnconfirmedReply {
-            gateway: lookup.gateway,
+            path: lookup.path,
             reply: lookup.build_reply(query_results),
             confirmation: ReadConfirmation { closed_round: last.round, end },
             term: member.get_term(),
@@ -217,7 +216,7 @@ impl IdQueries {
             let is_confirmed = is_leading(&waiting) && is_committed(&waiting);
             let confirmation = is_confirmed.then_some(waiting.confirmation);
             let reply = IdQueryReply { confirmation, ..waiting.reply };
-            outbox.send_message(waiting.gateway, GatewayMessage::IdQueryReply(reply));
+            outbox.messages.push(waiting.path.route_reply(GatewayMessage::IdQueryReply(reply)));
         }
     }
 }

@@ -20,6 +20,7 @@ use crate::effects::{Consumer, Effects, LaneWrite};
 use crate::host_context::HostContext;
 use crate::id_backfill::IdBackfill;
 use crate::id_tracker::IdTracker;
+use crate::limits::MESSAGE_ENTRY_BYTES;
 use crate::liveness::Liveness;
 
 pub struct Lane {
@@ -34,6 +35,8 @@ pub struct Lane {
     /// The term and round of the last mark sent to the aggregators.
     reported_mark: (Term, Round),
     unsynced_bytes: usize,
+    /// What the last heartbeat has stated.
+    leader_commit_index: LogIndex,
     /// The fields that no other state implies.
     measurements: MemberMeasurements,
     next_voters_request: Timestamp,
@@ -66,6 +69,7 @@ impl Lane {
             was_deposed: false,
             reported_mark: Default::default(),
             unsynced_bytes: 0,
+            leader_commit_index: LogIndex(0),
             measurements: MemberMeasurements::default(),
         };
         lane.update_config(config);
@@ -79,6 +83,14 @@ impl Lane {
     /// Returns whether every ID of the committed and synced log is in the ID index or queued for insertion.
     pub fn has_all_ids(&self) -> bool {
         self.backfill.is_complete() && !self.id_tracker.is_gap_pending()
+    }
+
+    /// Returns whether the last leader had more backlog for this member than a vote should carry.
+    /// An election does not change that.
+    pub fn is_catching_up(&self) -> bool {
+        !self.is_dormant()
+            && self.member.get_log().estimate_backlog_bytes(self.leader_commit_index)
+                > MESSAGE_ENTRY_BYTES
     }
 
     /// Copies the IDs that this member lacks.
@@ -101,9 +113,13 @@ impl Lane {
     ) {
         // Updates the timers and monitors. `Member::handle_message` below handles every variant.
         match message {
-            ConsensusMessage::Heartbeat { term, .. }
-            | ConsensusMessage::Append { term, .. }
-            | ConsensusMessage::Install { term, .. } => {
+            ConsensusMessage::Heartbeat { term, commit_index } => {
+                self.liveness.record_leader_contact(term, &context.peers);
+                if term >= self.member.get_term() {
+                    self.leader_commit_index = commit_index;
+                }
+            }
+            ConsensusMessage::Append { term, .. } | ConsensusMessage::Install { term, .. } => {
                 self.liveness.record_leader_contact(term, &context.peers);
             }
             ConsensusMessage::Synced { term, index } if term == self.member.get_term() => {

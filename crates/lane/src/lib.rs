@@ -6,6 +6,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod admission;
+mod append_window;
 mod catch_up;
 mod clock_sync;
 mod compression;
@@ -17,6 +18,7 @@ mod estimators;
 mod expiry;
 mod forced_recovery;
 mod forward_filter;
+mod gateway_schedule;
 mod group_commit;
 mod health;
 mod host;

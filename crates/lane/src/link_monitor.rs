@@ -4,7 +4,7 @@
 //! positions or receives no transactions. It compares itself with the other lane nodes, so a failure of
 //! the aggregators or gateways themselves disconnects nobody. Times are on the clock of the peer monitor.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lanecast_protocol::{
@@ -13,8 +13,7 @@ use lanecast_protocol::{
 
 use crate::peer_monitor::PeerMonitor;
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(200);
-/// A gateway counts as connected for this long after its reply.
+/// A gateway counts as connected for this long after its reply. It is probed every 200 ms.
 const GATEWAY_TIMEOUT: Duration = Duration::from_millis(500);
 /// Two nodes notice the same start or failure of a gateway up to this far apart.
 const GATEWAY_SKEW_MAX: Duration = Duration::from_millis(500);
@@ -40,9 +39,8 @@ pub fn compute_client_region_mask(config: &ClusterConfig, lane: LaneId) -> u64 {
 
 #[derive(Default)]
 pub struct LinkMonitor {
-    /// When the last probes were sent.
-    probed_at: Timestamp,
-    next_probe: Timestamp,
+    /// The gateways that have replied since their last probe.
+    answering_gateways: BTreeSet<NodeId>,
     gateway_reply_times: BTreeMap<NodeId, Timestamp>,
     /// Since when a peer has reached more than twice as many gateways.
     gateway_deficit_start: Option<Timestamp>,
@@ -58,20 +56,13 @@ pub struct LinkMonitor {
 }
 
 impl LinkMonitor {
-    /// Sends the probes that are due.
-    pub fn send_probes(&mut self, time: Timestamp, gateways: &[Endpoint], outbox: &mut Outbox) {
-        if time >= self.next_probe {
-            self.next_probe = time + PROBE_INTERVAL;
-            for &gateway in gateways {
-                let is_answered =
-                    self.gateway_reply_times.get(&gateway.node) >= Some(&self.probed_at);
-                outbox.send_message(gateway, GatewayMessage::LinkProbe { is_answered });
-            }
-            self.probed_at = time;
-        }
+    pub fn send_probe(&mut self, gateway: Endpoint, outbox: &mut Outbox) {
+        let is_answered = self.answering_gateways.remove(&gateway.node);
+        outbox.send_message(gateway, GatewayMessage::LinkProbe { is_answered });
     }
 
     pub fn record_reply(&mut self, time: Timestamp, gateway: NodeId) {
+        self.answering_gateways.insert(gateway);
         self.gateway_reply_times.insert(gateway, time);
     }
 

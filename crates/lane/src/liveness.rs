@@ -83,9 +83,13 @@ impl Liveness {
             self.election_cause = ElectionCause::Failover;
         }
         let own_node = member.get_id().node;
+        // A member that is catching up cannot win: no vote carries its whole backlog.
         let successor = member.select_failover_successor(|node| match node == own_node {
-            true => health.is_degraded(),
-            false => peers.is_degraded(node) || peers.find_suspicion(node).is_some(),
+            true => (peers.is_own_node_catching_up(), health.is_degraded()),
+            false => (
+                peers.is_catching_up(node),
+                peers.is_degraded(node) || peers.find_suspicion(node).is_some(),
+            ),
         });
         let successor = successor.filter(|_| is_confirmed);
         if let Some(successor) = successor.filter(|&node| node != own_node && member.is_voter()) {

@@ -313,12 +313,19 @@ impl PeerMonitor {
         let (previous, time) = (&mut self.broadcast_report, self.clock.get_time());
         previous.lateness_us = previous.lateness_us.min(report.lateness_us);
         let has_changed = report.is_degraded != previous.is_degraded
+            || report.is_catching_up != previous.is_catching_up
             || report.suspects != previous.suspects
             || report.lateness_us - previous.lateness_us > convert_to_us(self.timeout_min / 2);
-        for (&node, peer) in self.peers.iter_mut().filter(|_| is_tick || has_changed) {
+        let peer_count = self.peers.len() as u64;
+        let peers = (0..).zip(&mut self.peers).filter(|_| is_tick || has_changed);
+        for (index, (&node, peer)) in peers {
             let delay = if is_frequent(node) { Duration::ZERO } else { BACKGROUND_INTERVAL };
             if has_changed || delay.is_zero() || now >= peer.next_report_time {
-                peer.next_report_time = now + delay;
+                // Each peer has its own phase, so that no tick writes to all of them.
+                peer.next_report_time = match delay.is_zero() {
+                    true => now,
+                    false => now.find_next_phase(delay, index, peer_count),
+                };
                 let report = HealthReport {
                     interval_us: report.interval_us + convert_to_us(delay),
                     receiver_lateness_us: convert_to_us(peer.get_lateness(time, self.timeout_min)),
@@ -438,6 +445,15 @@ impl PeerMonitor {
     pub fn find_healthy_ms(&self, node: NodeId) -> Option<u32> {
         let peer = self.peers.get(&node)?;
         peer.report.as_ref()?.healthy_ms?.checked_sub(peer.crashes.get_return_delay_ms())
+    }
+
+    /// Returns what this node has last told its peers, which must select the same successors as it does.
+    pub fn is_own_node_catching_up(&self) -> bool {
+        self.broadcast_report.is_catching_up
+    }
+
+    pub fn is_catching_up(&self, node: NodeId) -> bool {
+        self.find_live_report(node).is_some_and(|report| report.is_catching_up)
     }
 
     pub fn is_degraded(&self, node: NodeId) -> bool {

@@ -103,6 +103,10 @@ impl RegionDelays {
         self.round_trips[self.own_region][region]
     }
 
+    pub fn get_round_trip(&self, first_region: usize, second_region: usize) -> Duration {
+        self.round_trips[first_region][second_region]
+    }
+
     /// Returns by how much a lane led from here commits later than healthy lanes complete the round,
     /// in the worst region, if of `voter_count` voters only those in `regions` take part. Returns
     /// `None` if they are no majority.

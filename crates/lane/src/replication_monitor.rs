@@ -264,6 +264,8 @@ impl ReplicationMonitor {
     /// another node also needs all IDs, and a cluster file that lists it.
     ///
     /// A vacancy is only for a member whose rank has no voter. Any other would give its region two.
+    /// A common voter of a move waits for its end: without the joint configuration, the move's region would
+    /// hold half of the voters.
     pub fn find_promotable(
         &self,
         member: &Member,
@@ -275,7 +277,7 @@ impl ReplicationMonitor {
             follower.get_member_id().is_some_and(|id| !voters.contains(&id))
                 && members.contains(&node)
                 && follower.is_incarnation_current()
-                && self.can_change_voter(member, node)
+                && !member.get_log().is_common_voter(node)
                 && self.has_caught_up(
                     node,
                     follower.synced_index,

@@ -21,8 +21,10 @@ use crate::{AccountBalance, AccountId, Leg, Operation, Rejection, StatementQuery
 
 /// The number of transactions whose accounts are loaded into the CPU cache together.
 const PREFETCH_TRANSACTION_COUNT: usize = 128;
-/// The blocks that one call of `verify_next_part` reads: 16,384 accounts.
-const VERIFIED_BLOCK_COUNT: usize = 4;
+/// `verify_next_part` reads one block per this many accounts, up to the limit below. A scan of up to 10 million
+/// accounts thus takes at most 611 rounds (5 s).
+const ACCOUNTS_PER_VERIFIED_BLOCK: usize = 2_500_000;
+const VERIFIED_BLOCK_COUNT_MAX: usize = 4;
 
 /// A double-entry ledger. See [`Operation`] for what it does. A new one has rule version 1.
 #[derive(Clone, Default)]
@@ -159,7 +161,10 @@ impl StateMachine for Ledger {
     fn verify_next_part(&mut self) -> Result<(), String> {
         self.state.holds.records.verify_next_shard()?;
         self.state.controls.records.verify_next_shard()?;
-        (0..VERIFIED_BLOCK_COUNT).try_for_each(|_| self.state.accounts.verify_next_block())
+        let accounts = &mut self.state.accounts;
+        let block_count = accounts.get_account_count().div_ceil(ACCOUNTS_PER_VERIFIED_BLOCK);
+        (0..block_count.min(VERIFIED_BLOCK_COUNT_MAX))
+            .try_for_each(|_| accounts.verify_next_block())
     }
 
     fn write_snapshot(&self, output: &mut dyn io::Write) -> io::Result<()> {

@@ -15,6 +15,7 @@ use lanecast_protocol::{
 use lanecast_timing::CalibratedClock;
 
 use crate::completion_estimator::CompletionEstimator;
+use crate::lane_spread::LaneSpread;
 use crate::levels::rank_root_aggregators;
 use crate::root::{DamagedState, Root};
 use crate::round_trip_table::RoundTripTable;
@@ -51,6 +52,7 @@ pub struct Aggregator {
     round_trips: RoundTripTable,
     record_counts: RecordCountTable,
     completion_estimator: CompletionEstimator,
+    lane_spread: LaneSpread,
 }
 
 impl Aggregator {
@@ -66,6 +68,7 @@ impl Aggregator {
             round_trips: RoundTripTable::new(config),
             record_counts: RecordCountTable::default(),
             completion_estimator: CompletionEstimator::new(config.get_round_duration()),
+            lane_spread: LaneSpread::default(),
         }
     }
 
@@ -93,6 +96,13 @@ impl Aggregator {
         let now = self.clock.poll(now, outbox);
         match &mut self.level {
             Level::Root(root) => {
+                let (rounds, clock) = (root.get_closed_rounds(), &self.round_clock);
+                if let Some((lane, wait)) =
+                    self.lane_spread.record_rounds(now, rounds, clock, outbox)
+                {
+                    let (lane, wait_us) = (lane.0, wait.as_micros() as u64);
+                    tracing::debug!(target: "last_lane", lane, wait_us);
+                }
                 let after_round = self.log.get_end().round;
                 match root.merge_rounds(&mut self.log) {
                     Ok(Some(low_watermark)) => {

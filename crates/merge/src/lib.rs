@@ -6,6 +6,7 @@ mod aggregator;
 mod commit_learner;
 mod completion_estimator;
 mod feed_server;
+mod lane_spread;
 mod levels;
 mod merger;
 mod order_view;

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    Endpoint, Outbox, SUBSCRIPTION_LEASE, SUBSCRIPTION_RENEWAL, Summary, Timestamp,
+    ClusterConfig, Endpoint, NodeConfig, OrderChecksums, Outbox, Role, SUBSCRIPTION_LEASE,
+    SUBSCRIPTION_RENEWAL, Summary, Timestamp,
 };
 
 /// The number of current producers that stream at once, so that the failure of one causes no delay.
@@ -15,6 +16,16 @@ const SUBSCRIBED_PRODUCER_COUNT_MAX: usize = 12;
 const PROBED_PRODUCER_COUNT: usize = 4;
 /// A producer stops being current this long after its last up-to-date message.
 const CURRENT_TIMEOUT: Duration = Duration::from_millis(300);
+/// The most replicas that replace each other when one is late. Each costs the consumer two connections.
+const EQUIVALENT_REPLICA_COUNT_MAX: usize = 8;
+
+/// An offset that one selected producer reported at `start_time`, and `producer` has not reached.
+#[derive(Clone, Copy, Debug)]
+struct Lead {
+    producer: Endpoint,
+    stream_end: u64,
+    start_time: Timestamp,
+}
 
 #[derive(Clone, Debug)]
 struct Producer {
@@ -38,6 +49,15 @@ pub struct Subscription {
     expected_ends: [u64; 3],
     next_probe_index: usize,
     next_renewal: Timestamp,
+    /// One of this many first producers ranks last among them once it trails another by `delay_max`.
+    equivalent_count: usize,
+    delay_max: Duration,
+    lead: Option<Lead>,
+    /// No delay is measured before this time.
+    next_comparison: Timestamp,
+    /// Streams besides the selected ones. The replicas of a region wait for the same members and roots, and
+    /// those of another region do not; see `journal/result-sources.md`.
+    remote_producer: Option<Endpoint>,
 }
 
 impl Subscription {
@@ -55,12 +75,75 @@ impl Subscription {
             expected_ends: [0; 3],
             next_probe_index: 0,
             next_renewal: now,
+            equivalent_count: 0,
+            delay_max: Duration::ZERO,
+            lead: None,
+            next_comparison: now + SUBSCRIPTION_LEASE,
+            remote_producer: None,
+        }
+    }
+
+    /// Creates the subscription of `role` of `node` to the results or the hashes of the other replicas.
+    pub fn for_replicas(
+        config: &ClusterConfig,
+        node: &NodeConfig,
+        role: Role,
+        now: Timestamp,
+    ) -> Subscription {
+        let mut replicas = config.rank_result_sources(node);
+        replicas.retain(|&replica| replica != Endpoint { node: node.id, role });
+        let classify = |&replica: &Endpoint| config.classify_result_source(node, replica);
+        let candidates = replicas.iter().take(EQUIVALENT_REPLICA_COUNT_MAX);
+        let equivalent_count =
+            candidates.take_while(|replica| classify(replica) == classify(&replicas[0])).count();
+        let is_remote = |replica: &Endpoint| {
+            config.find_node(replica.node).is_some_and(|peer| peer.region != node.region)
+        };
+        let has_remote = role == Role::Gateway && equivalent_count > CURRENT_PRODUCER_COUNT;
+        Subscription {
+            equivalent_count,
+            delay_max: 2 * config.get_round_duration(),
+            remote_producer: replicas.iter().copied().find(is_remote).filter(|_| has_remote),
+            ..Subscription::new(replicas, now)
+        }
+    }
+
+    /// Returns all producers, in order of rank.
+    pub fn iter_producers(&self) -> impl Iterator<Item = Endpoint> {
+        self.producers.iter().map(|producer| producer.endpoint)
+    }
+
+    /// Measures no delay during the next lease, in which a selected producer may not stream yet.
+    pub fn suspend_comparison(&mut self, now: Timestamp) {
+        (self.lead, self.next_comparison) = (None, now + SUBSCRIPTION_LEASE);
+    }
+
+    /// Measures how far one selected producer trails the other, one offset at a time. The lease of a replaced
+    /// producer ends before the next replacement, so replacements add at most one stream.
+    fn compare_producers(&mut self, now: Timestamp, source: Endpoint, stream_end: u64) {
+        if let Some(lead) = self.lead.filter(|lead| now > lead.start_time + self.delay_max) {
+            let equivalents = &mut self.producers[..self.equivalent_count];
+            if let Some(rank) = equivalents.iter().position(|known| known.endpoint == lead.producer)
+            {
+                equivalents[rank..].rotate_left(1);
+            }
+            return self.suspend_comparison(now);
+        }
+        self.lead.take_if(|lead| lead.producer == source && stream_end >= lead.stream_end);
+        if self.lead.is_none()
+            && self.equivalent_count > CURRENT_PRODUCER_COUNT
+            && now >= self.next_comparison
+            && stream_end > self.stream_ends[0]
+        {
+            let producer = self.iter_selected(now).find(|&selected| selected != source);
+            self.lead = producer.map(|producer| Lead { producer, stream_end, start_time: now });
         }
     }
 
     /// Records a message in which `source` has reached `stream_end`, in the stream's own unit. It
     /// is up to date unless another producer had passed that offset two renewals ago.
     pub fn record_message(&mut self, now: Timestamp, source: Endpoint, stream_end: u64) {
+        self.compare_producers(now, source, stream_end);
         self.stream_ends[0] = self.stream_ends[0].max(stream_end);
         if let Some(producer) = self.producers.iter_mut().find(|known| known.endpoint == source) {
             (producer.stream_end, producer.stream_end_expiry) =
@@ -107,6 +190,7 @@ impl Subscription {
         if is_behind || current_count < CURRENT_PRODUCER_COUNT {
             self.add_probes(&mut due_producers);
         }
+        due_producers.extend(self.remote_producer.filter(|remote| !due_producers.contains(remote)));
         due_producers
     }
 
@@ -122,6 +206,11 @@ impl Subscription {
                 due_producers.push(endpoint);
             }
         }
+    }
+
+    /// Returns the current producers whose streams the consumer needs.
+    pub fn iter_selected(&self, now: Timestamp) -> impl Iterator<Item = Endpoint> {
+        self.iter_current(now).take(CURRENT_PRODUCER_COUNT)
     }
 
     /// Returns the producers that are current, in order of rank.
@@ -142,8 +231,19 @@ impl Subscribers {
         self.lease_ends.insert(subscriber, now + SUBSCRIPTION_LEASE);
     }
 
+    /// A replica merges the lanes itself, and gets only the end and the frontiers.
     pub fn publish_summary(&mut self, now: Timestamp, summary: &Summary, outbox: &mut Outbox) {
-        self.iter_live(now).for_each(|subscriber| outbox.send_summary(subscriber, summary.clone()));
+        let end_only = Summary {
+            after_round: summary.end.round,
+            slots: Vec::new(),
+            frontiers: summary.frontiers.clone(),
+            checksums: OrderChecksums { rounds: Default::default(), ..summary.checksums },
+            ..*summary
+        };
+        for subscriber in self.iter_live(now) {
+            let summary = if subscriber.role == Role::Replica { &end_only } else { summary };
+            outbox.send_summary(subscriber, summary.clone());
+        }
     }
 
     /// Drops the expired leases and returns the other subscribers.

@@ -134,6 +134,7 @@ impl Arguments {
     /// The request's ID is `first_number`, and its sequence `batch_number`.
     fn build_lookup(&self, batch_number: u64, first_number: u64, record_count: u64) -> IdCommand {
         IdCommand::AdmissionLookup(AdmissionLookup {
+            relay: None,
             may_admit: true,
             held_us: 0,
             sequence: batch_number,

@@ -37,7 +37,7 @@ pub(crate) fn build_system_options() -> IdIndexOptions {
 }
 
 /// Returns the machine's memory, or the lowest limit of this process's cgroup and its ancestors.
-fn read_memory_bytes() -> Option<u64> {
+pub fn read_memory_bytes() -> Option<u64> {
     let (mut system, pid) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
     system.refresh_memory();
     let processes = ProcessesToUpdate::Some(&[pid]);

@@ -21,7 +21,7 @@ pub use batch_lanes::list_batch_lanes;
 pub use error::StorageError;
 pub use generation::{NodeData, NodeGeneration};
 pub use id_index_key::set_aside_id_index;
-pub use id_store::{DiskIdStore, DiskTransferStore};
+pub use id_store::{DiskIdStore, DiskTransferStore, read_memory_bytes};
 pub use lane_disk_work::{execute_maintenance, execute_read};
 pub use lane_recovery::{LaneStorage, StorageOptions, recover_lanes, replay_directory};
 pub use proof_store::ProofStore;

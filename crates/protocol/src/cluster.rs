@@ -276,13 +276,16 @@ impl ClusterConfig {
     /// the least work come first, because full ones, and then those with readers, are the first to lag.
     pub fn rank_result_sources(&self, node: &NodeConfig) -> Vec<Endpoint> {
         let mut endpoints = self.rank_endpoints_for_node(Role::Replica, node);
-        endpoints.sort_by_cached_key(|endpoint| {
-            let peer = self.find_node(endpoint.node).expect("a ranked endpoint has a node");
-            let has_readers = peer.apply_only && (peer.statements || peer.tail_shard.is_some());
-            let round_trip = self.get_round_trip(&node.region, &peer.region);
-            (peer.id != node.id, round_trip, !peer.apply_only, has_readers)
-        });
+        endpoints.sort_by_cached_key(|&source| self.classify_result_source(node, source));
         endpoints
+    }
+
+    /// Returns the key by which [`ClusterConfig::rank_result_sources`] sorts `source`, a replica of this file.
+    pub fn classify_result_source(&self, node: &NodeConfig, source: Endpoint) -> impl Ord + use<> {
+        let peer = self.find_node(source.node).expect("a ranked endpoint has a node");
+        let has_readers = peer.apply_only && (peer.statements || peer.tail_shard.is_some());
+        let round_trip = self.get_round_trip(&node.region, &peer.region);
+        (peer.id != node.id, round_trip, !peer.apply_only, has_readers)
     }
 
     /// Returns the client's lanes: those of its home region, or all if that region has none.

@@ -35,6 +35,10 @@ pub struct HealthReport {
     /// The failure timeout that the sender derives from the gaps that it has seen.
     pub timeout_us: u32,
     pub is_degraded: bool,
+    /// Whether the sender lacks more committed entries of some lane than an election would give it.
+    pub is_catching_up: bool,
+    /// Whether the sender's appends have queued for most of a recent second.
+    pub is_saturated: bool,
     /// The last round of the sender's summaries.
     pub complete_round: Round,
     /// The number of gateways that answer the sender.

@@ -99,6 +99,11 @@ pub struct IdChunk {
 impl IdChunk {
     /// The most records in a chunk, which then has 512 KiB.
     pub const RECORD_COUNT_MAX: usize = 16_384;
+    pub const RECORD_BYTES_MAX: usize = Self::RECORD_COUNT_MAX * ID_RECORD_BYTES;
+
+    pub fn get_record_bytes(&self) -> usize {
+        self.records.len()
+    }
 
     pub fn new(
         gap: IdGap,

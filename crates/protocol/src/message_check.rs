@@ -84,7 +84,11 @@ impl NodeMessage {
                 summary.frontiers.len() == lane_count && summary.is_intact(),
                 "a summary needs one frontier per lane and slots in merge order, and must match its checksums",
             )
-        } else if let NodeMessage::Gateway(GatewayMessage::Leaderships { leaderships, .. }) = self {
+        } else if let NodeMessage::Gateway(
+            GatewayMessage::Leaderships { leaderships, .. }
+            | GatewayMessage::RelayOffer { leaderships },
+        ) = self
+        {
             (leaderships.iter().all(|&(lane, _)| is_lane(lane)), "each lane must be known")
         } else if let NodeMessage::Gateway(message) = self {
             (
@@ -126,9 +130,15 @@ impl LaneMessage {
             | IdChunkReply { .. }
             | IdIndexReport(_)
             | RecoveryProbe { .. }
+            | Forward { route: crate::ForwardRoute::FromRelay { .. }, .. }
+            | RelayedQuery { route: crate::ForwardRoute::FromRelay { .. }, .. }
+            | RelayedResults { .. }
+            | RelayedQueryReply { .. }
             | RateReply { .. } => &[Role::Lane],
             RecoveryProbeReply { .. } => &[Role::Lane, Role::Aggregator, Role::Replica],
-            Forward { .. } | IdQuery(_) | LinkReply => &[Role::Gateway],
+            Forward { .. } | IdQuery(_) | RelayedQuery { .. } | LinkReply | RelayRequest => {
+                &[Role::Gateway]
+            }
             ClockReply(_) | MarkRequest { .. } | Summary(_) => &[Role::Aggregator],
             FeedRequest { .. } => &[Role::Replica, Role::Relay],
             RetentionReport { .. } | RetentionHold { .. } => &[Role::Replica],
@@ -145,6 +155,7 @@ impl GatewayMessage {
             | AdmissionResults { .. }
             | IdQueryReply(_)
             | RateReply { .. }
+            | RelayOffer { .. }
             | LinkProbe { .. } => &[Role::Lane],
             Summary(_) => &[Role::Aggregator],
             Results { .. } | ResultLookupReply { .. } => &[Role::Replica],

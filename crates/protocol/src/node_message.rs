@@ -137,7 +137,12 @@ impl NodeMessage {
             ),
             NodeMessage::Lane(LaneMessage::Health(report)) => !report.is_urgent,
             NodeMessage::Lane(message) => {
-                matches!(message, LaneMessage::Forward { .. } | LaneMessage::IdQuery(_))
+                matches!(
+                    message,
+                    LaneMessage::Forward { .. }
+                        | LaneMessage::IdQuery(_)
+                        | LaneMessage::RelayedQuery { .. }
+                )
             }
             NodeMessage::Gateway(_) => false,
             NodeMessage::Aggregator(message) => matches!(message, AggregatorMessage::Marks { .. }),
@@ -159,7 +164,9 @@ impl NodeMessage {
 impl Message for NodeMessage {
     fn visit_batches(&mut self, visit: &mut dyn FnMut(&mut Batch)) {
         if let NodeMessage::Lane(
-            LaneMessage::Forward { batch, .. } | LaneMessage::IdQuery(IdQuery { batch, .. }),
+            LaneMessage::Forward { batch, .. }
+            | LaneMessage::IdQuery(IdQuery { batch, .. })
+            | LaneMessage::RelayedQuery { query: IdQuery { batch, .. }, .. },
         ) = self
         {
             visit(batch);

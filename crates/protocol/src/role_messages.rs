@@ -50,6 +50,7 @@ pub enum LaneMessage {
     /// a gateway process, and a lane process ignores a request that does not follow the last one.
     /// `client_unix_ms` is the latest reading of the clients' wall clocks, if each transaction has one.
     Forward {
+        route: ForwardRoute,
         request_id: u64,
         client_unix_ms: Option<u64>,
         lanes: Vec<LaneId>,
@@ -87,6 +88,34 @@ pub enum LaneMessage {
     WallClockProbe(ClockStamp),
     /// The reply: the sender's wall clock, and the stamp of the probe.
     WallClockReply { echoed_stamp: ClockStamp, unix_ms: u64 },
+
+    /// From a gateway that has long had no leader for a lane that advances: asks for a
+    /// [`GatewayMessage::RelayOffer`].
+    RelayRequest,
+    /// From a leader, for a request that the receiver has relayed: the fields of the
+    /// [`GatewayMessage::AdmissionResults`] for `gateway`.
+    RelayedResults {
+        gateway: NodeId,
+        request_id: u64,
+        admission_results: Vec<AdmissionResult>,
+        checksum: crate::AdmissionChecksum,
+    },
+    /// A [`LaneMessage::IdQuery`] that passes through a follower.
+    RelayedQuery { route: ForwardRoute, query: IdQuery },
+    /// From a leader, for a query that the receiver has relayed.
+    RelayedQueryReply { gateway: NodeId, reply: IdQueryReply },
+}
+
+/// The hop of a gateway's request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ForwardRoute {
+    /// From a gateway to the leader.
+    #[default]
+    Direct,
+    /// From a gateway to a follower, which passes the request on to `leader`.
+    ToRelay { leader: NodeId },
+    /// From that follower to the leader.
+    FromRelay { gateway: NodeId },
 }
 
 /// A message to a gateway.
@@ -96,13 +125,17 @@ pub enum GatewayMessage {
     /// `is_degraded`, a gateway on the same node sends its clients to another.
     Leaderships { leaderships: Vec<(LaneId, Term)>, is_disk_full: bool, is_degraded: bool },
     /// The reply to [`LaneMessage::Forward`]: one admission result per transaction. `slack_us` is the time that
-    /// remained of the round when they were decided. `held_us` is how long the request had waited for a peer to
-    /// confirm the time, which is part of its path and no queue.
+    /// remained of the round when they were decided, plus the whole rounds for which they were deferred.
+    /// `held_us` is how long the request had waited for a peer to
+    /// confirm the time, which is part of its path and no queue. So is `round_trip_us`, that of small messages
+    /// to the gateway's region. `append_queue_us` is how long the sender's appends queue on their way to a majority.
     AdmissionResults {
         request_id: u64,
         admission_results: Vec<AdmissionResult>,
         slack_us: Option<u32>,
         held_us: u32,
+        round_trip_us: u32,
+        append_queue_us: u32,
         checksum: crate::AdmissionChecksum,
     },
     /// The reply to [`LaneMessage::IdQuery`].
@@ -126,6 +159,8 @@ pub enum GatewayMessage {
     /// From each lane node, periodically: tests both directions of the link between them. `is_answered`
     /// states whether a reply has arrived since the previous probe.
     LinkProbe { is_answered: bool },
+    /// The reply to [`LaneMessage::RelayRequest`]: the lanes in which the sender follows a live leader.
+    RelayOffer { leaderships: Vec<(LaneId, Term)> },
 }
 
 /// A message to an aggregator.
@@ -179,9 +214,8 @@ pub enum ReplicaMessage {
     Archive(ArchiveMessage),
     /// The reply to [`LaneMessage::RetentionReport`] of a node that has committed a horizon or a policy.
     IdExpiry(IdExpiry),
-    /// From a replica: subscribes to the hashes of what is applied from now on. Each request is answered
-    /// at once with the latest ones.
-    HashesRequest { state_machine: String },
+    /// From a replica: asks for the latest hashes. With `is_subscription`, those of each later round follow.
+    HashesRequest { state_machine: String, is_subscription: bool },
     /// From a replica: its hashes after the last rounds, ascending. `origin` is as in `SampleReply`.
     Hashes { state_machine: String, origin: Option<NodeId>, hashes: Vec<AppliedHashes> },
 }

@@ -39,6 +39,10 @@ pub enum Stage {
     MarkTransit,
     /// Root aggregator: the age of a round when one lane has committed it.
     LaneCommitAge,
+    /// Root aggregator: the age of a round when half of the lanes have committed it.
+    HalfCommitAge,
+    /// Root aggregator: the age of a round when nine tenths of the lanes have.
+    MostCommitAge,
     /// Root aggregator: the age of a round when the slowest lane has.
     RoundAge,
     /// Lane: the age of a round when its first summary arrives.

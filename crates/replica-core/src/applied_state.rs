@@ -6,13 +6,13 @@ use std::io;
 use std::sync::Arc;
 
 use lanecast_protocol::{
-    Batch, ClusterConfig, CommitTime, OperationColumn, OrderChain, Position, ResultCode, Round,
-    RuleVersion, SnapshotManifest, StateMachine, StateSample, StoredBatch, apply_ordered_columns,
-    check_rule_version,
+    Batch, ClusterConfig, CommitTime, LaneId, OperationColumn, OrderChain, Position, ResultCode,
+    Round, RuleVersion, SnapshotManifest, StateMachine, StateSample, StoredBatch,
+    apply_ordered_columns, check_rule_version,
 };
 use lanecast_storage::disk::DiskFile;
 
-use crate::recent_batches::{RecentBatch, RecentBatches};
+use crate::recent_batches::RecentBatches;
 use crate::result_log::ResultLog;
 use crate::sample_file::STORED_SAMPLE_COUNT_MAX;
 use crate::sample_log::SampleLog;
@@ -24,6 +24,8 @@ use crate::stream::{LaneColumns, OrderedBatch, StreamCursor};
 pub struct AppliedBatch<'a> {
     pub first_position: Position,
     pub time: Option<CommitTime>,
+    /// `None` if the batch is from an archive that does not state it.
+    pub lane: Option<LaneId>,
     pub batch: &'a Batch,
     /// If false, each transaction of `batch` has an empty ID, and its operation as its payload. That may
     /// hold on an apply-only replica, and on any other unless [`crate::ReplicaHost::needs_whole_transactions`].
@@ -80,7 +82,7 @@ impl<S: StateMachine> AppliedState<S> {
             columns,
             last_batch: Batch::default(),
             last_unjoined: None,
-            recent: RecentBatches::new(config.get_round_duration()),
+            recent: RecentBatches::new(config.get_round_duration(), columns.shard.is_some()),
             snapshot_samples,
             results: Vec::new(),
         })
@@ -194,9 +196,18 @@ impl<S: StateMachine> AppliedState<S> {
         }
         self.chain.push_batch(first_position, ordered.entry_hash, &self.results);
         self.position = ordered.get_end_position();
+        let lane = ordered.lane;
         let is_whole = self.retain_batch(ordered);
         let (batch, unjoined) = (&self.last_batch, self.last_unjoined.as_ref());
-        Ok(AppliedBatch { first_position, time, batch, is_whole, unjoined, results: &self.results })
+        Ok(AppliedBatch {
+            first_position,
+            time,
+            lane,
+            batch,
+            is_whole,
+            unjoined,
+            results: &self.results,
+        })
     }
 
     /// Updates `recent` and `last_batch`. Returns whether the latter has whole transactions.
@@ -206,10 +217,9 @@ impl<S: StateMachine> AppliedState<S> {
         self.last_unjoined = unjoined.clone().filter(|_| is_retained);
         if is_retained {
             let stored = unjoined.unwrap_or_else(|| ordered.batch.clone().into());
-            self.recent.push_batch(ordered.with_batch(RecentBatch::Whole(stored)));
+            self.recent.push_batch(ordered.with_batch(stored));
         } else if self.columns.has_whole_lanes() {
-            let count = ordered.batch.get_count();
-            self.recent.push_batch(ordered.with_batch(RecentBatch::Omitted { count }));
+            self.recent.skip_batch(ordered.round, ordered.first_position..self.position);
         }
         self.last_batch = match ordered.operations.filter(|_| !is_whole) {
             Some(operations) => operations.as_records().clone(),

@@ -1,6 +1,7 @@
 //! Finds how far an independent replica has computed the same hashes as this one.
 //!
-//! Each replica subscribes to the hashes of its nearest current peers, which send them after every pass.
+//! Each replica asks its nearest current peers for their hashes at each renewal. While something waits for its
+//! output, it also subscribes to them, and they send their hashes after every pass.
 //!
 //! Invariants:
 //! - No result leaves the replica, in any message or segment, before its position is *released*: an
@@ -15,7 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 use lanecast_merge::{Subscribers, Subscription};
 use lanecast_protocol::{
     AppliedHashes, ClusterConfig, Endpoint, NodeConfig, NodeId, Outbox, Position, ReplicaMessage,
-    StateDigest, Timestamp,
+    Role, StateDigest, Timestamp,
 };
 
 use crate::query_queue::CONFIRMATION_TIMEOUT;
@@ -26,6 +27,8 @@ use crate::standing::Standing;
 /// that is more rounds behind by its samples.
 const HASHES_COUNT_MAX: usize = 2048;
 const MESSAGE_HASHES_COUNT_MAX: usize = 64;
+/// With at most this many peers, a replica subscribes without readers too, since it is among the first to get them.
+const STANDBY_PEER_COUNT_MAX: usize = 8;
 
 #[derive(Default)]
 struct Peer {
@@ -43,6 +46,8 @@ pub(crate) struct Confirmer {
     /// Every other replica of the cluster file.
     peers: BTreeMap<NodeId, Peer>,
     subscription: Subscription,
+    /// Whether the last requests were subscriptions.
+    is_subscribed: bool,
     subscribers: Subscribers,
     /// The hashes at the ends of recent rounds, ascending by position.
     own_hashes: VecDeque<AppliedHashes>,
@@ -73,12 +78,6 @@ fn thin_hashes(hashes: &mut VecDeque<AppliedHashes>) {
     });
 }
 
-fn rank_peers(config: &ClusterConfig, node: &NodeConfig) -> Vec<Endpoint> {
-    let mut peers = config.rank_result_sources(node);
-    peers.retain(|peer| peer.node != node.id);
-    peers
-}
-
 impl Confirmer {
     /// `released_position` was confirmed before the start.
     pub fn new(
@@ -87,13 +86,16 @@ impl Confirmer {
         state_machine: &str,
         released_position: Position,
     ) -> Confirmer {
-        let peers = rank_peers(config, node);
+        let subscription = Subscription::for_replicas(config, node, Role::Replica, now);
+        let peers = subscription.iter_producers().map(|peer| (peer.node, Peer::default()));
+        let peers = BTreeMap::from_iter(peers);
         Confirmer {
             node: node.id,
             state_machine: state_machine.to_owned(),
             is_sole: peers.is_empty(),
-            peers: peers.iter().map(|peer| (peer.node, Peer::default())).collect(),
-            subscription: Subscription::new(peers, now),
+            peers,
+            subscription,
+            is_subscribed: false,
             subscribers: Subscribers::default(),
             own_hashes: VecDeque::new(),
             unsent_count: 0,
@@ -106,11 +108,11 @@ impl Confirmer {
     }
 
     pub fn update_peers(&mut self, now: Timestamp, config: &ClusterConfig, node: &NodeConfig) {
-        let (peers, mut previous) = (rank_peers(config, node), std::mem::take(&mut self.peers));
-        self.peers.extend(
-            peers.iter().map(|peer| (peer.node, previous.remove(&peer.node).unwrap_or_default())),
-        );
-        self.subscription = Subscription::new(peers, now);
+        self.subscription = Subscription::for_replicas(config, node, Role::Replica, now);
+        let (peers, mut previous) =
+            (self.subscription.iter_producers(), std::mem::take(&mut self.peers));
+        self.peers
+            .extend(peers.map(|peer| (peer.node, previous.remove(&peer.node).unwrap_or_default())));
     }
 
     /// Forgets the hashes of a state that was replaced. Its results below `kept_position` remain.
@@ -194,15 +196,15 @@ impl Confirmer {
         index.ok().map(|index| self.own_hashes[index])
     }
 
-    /// Answers with the latest hashes, and subscribes a peer of the same state machine to the later ones.
+    /// Answers with the latest hashes, and with `is_subscription` sends the later ones too.
     pub fn handle_request(
         &mut self,
         now: Timestamp,
-        (source, state_machine): (Endpoint, &str),
+        (source, is_subscription): (Endpoint, bool),
         standing: &Standing,
         outbox: &mut Outbox,
     ) {
-        if state_machine == self.state_machine {
+        if is_subscription {
             self.subscribers.renew_lease(now, source);
         }
         outbox.send_message(source, self.build_message(1, standing));
@@ -317,8 +319,15 @@ impl Confirmer {
         confirmed_position
     }
 
-    /// Sends the new hashes to the subscribers, and renews this replica's subscription.
-    pub fn poll(&mut self, now: Timestamp, standing: &Standing, outbox: &mut Outbox) {
+    /// Sends the new hashes to the subscribers, and this replica's requests. With `has_readers`, it needs
+    /// a confirmation of each round at once.
+    pub fn poll(
+        &mut self,
+        now: Timestamp,
+        has_readers: bool,
+        standing: &Standing,
+        outbox: &mut Outbox,
+    ) {
         let unsent_count = std::mem::take(&mut self.unsent_count).min(MESSAGE_HASHES_COUNT_MAX);
         if unsent_count > 0 {
             let message = self.build_message(unsent_count, standing);
@@ -327,17 +336,27 @@ impl Confirmer {
             }
         }
         self.subscription.set_expected_end(self.own_hashes.back().map_or(0, |own| own.position.0));
-        for peer in self.subscription.poll_renewals(now) {
+        let needs_stream = has_readers || self.peers.len() <= STANDBY_PEER_COUNT_MAX;
+        if !self.is_subscribed {
+            self.subscription.suspend_comparison(now);
+        }
+        let mut peers = self.subscription.poll_renewals(now);
+        if peers.is_empty() && needs_stream && !self.is_subscribed {
+            peers.extend(self.subscription.iter_selected(now));
+        }
+        for peer in peers {
+            self.is_subscribed = needs_stream;
             let state_machine = self.state_machine.clone();
-            outbox.send_message(peer, ReplicaMessage::HashesRequest { state_machine });
+            let is_subscription =
+                needs_stream && self.subscription.iter_selected(now).any(|other| other == peer);
+            let request = ReplicaMessage::HashesRequest { state_machine, is_subscription };
+            outbox.send_message(peer, request);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use lanecast_protocol::Role;
-
     use super::*;
 
     #[test]

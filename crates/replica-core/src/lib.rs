@@ -38,4 +38,4 @@ pub use role_core::{Relay, ReplicaCompletion, ReplicaEffects};
 pub use snapshot::{
     DiskCompletion, DiskTask, ResultRecorder, SnapshotImport, SnapshotOptions, SnapshotStore,
 };
-pub use stream::StreamCursor;
+pub use stream::{LIVE_ENTRY_COUNT, StreamCursor, start_decompression_helpers};

@@ -294,6 +294,13 @@ impl<S: StateMachine> Replica<S> {
         }
     }
 
+    /// Returns the duration of the rounds that are complete and not applied.
+    pub fn measure_backlog(&self) -> Duration {
+        let (head, applied) = (self.head.unwrap_or_default(), self.get_applied_order_point());
+        let round_count = head.round.0.saturating_sub(applied.round.0);
+        self.round_duration * u32::try_from(round_count).unwrap_or(u32::MAX)
+    }
+
     /// Returns whether the replica refuses clients until its state is confirmed.
     pub fn is_suspended(&self) -> bool {
         self.comparator.is_suspended()

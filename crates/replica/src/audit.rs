@@ -3,7 +3,8 @@
 //! Each file gets one write per apply pass, before the results of that pass are published. The
 //! files are not synced, and a killed replica may leave a partial last block or line.
 //!
-//! An apply-only replica lacks IDs or memos, so its trace has only results, and it writes no history.
+//! An apply-only replica lacks IDs or memos, so its trace has only results, and it writes no history. One
+//! with a shard also writes the records of that shard's batches, to a companion `.shard` of the trace.
 //!
 //! A restore starts new files. Each file that continues a snapshot has a companion `.start` with its
 //! first position and the time of the restore, which covers a replica that applies nothing more.
@@ -12,7 +13,9 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use lanecast_protocol::{NodeConfig, Position, ResultCode, StoredBatch, Timestamp, Transaction};
+use lanecast_protocol::{
+    NodeConfig, Position, ResultCode, StoredBatch, TailShard, Timestamp, Transaction,
+};
 use twox_hash::XxHash3_64;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -51,6 +54,13 @@ impl AuditFile {
         }
     }
 
+    /// Creates the file whose name differs from this one's only in `extension`.
+    fn create_companion(&self, extension: &str) -> Result<AuditFile, ReplicaError> {
+        let path = self.path.with_extension(extension);
+        let file = File::create(&path).map_err(ReplicaError::wrap_file_error(&path))?;
+        Ok(AuditFile { path, file, buffer: Vec::new() })
+    }
+
     fn write_buffer(&mut self) -> Result<(), ReplicaError> {
         self.file.write_all(&self.buffer).map_err(ReplicaError::wrap_file_error(&self.path))?;
         self.buffer.clear();
@@ -60,6 +70,7 @@ impl AuditFile {
 
 pub(crate) struct AuditLog {
     trace: Option<AuditFile>,
+    shard_trace: Option<(TailShard, AuditFile)>,
     is_trace_hashed: bool,
     is_apply_only: bool,
     /// Whether any batch of the trace had them.
@@ -90,9 +101,13 @@ impl AuditLog {
             history.write_buffer()?;
         }
         let ReplicaOptions { is_trace_hashed, get_result_name, .. } = *options;
+        let shard_trace = (node.tail_shard.zip(trace.as_ref()).filter(|_| !is_trace_hashed))
+            .map(|(shard, trace)| trace.create_companion("shard").map(|file| (shard, file)))
+            .transpose()?;
         let is_trace_hashed = is_trace_hashed && !is_apply_only;
         Ok(AuditLog {
             trace,
+            shard_trace,
             is_trace_hashed,
             is_apply_only,
             has_compressed_memos: false,
@@ -121,8 +136,16 @@ impl AuditLog {
         if let Some(trace) = &mut self.trace {
             self.has_compressed_memos |=
                 applied.unjoined.is_some_and(StoredBatch::has_compressed_memos);
-            let append = if self.is_apply_only { append_rejections } else { append_trace_records };
-            append(applied, read_clock(), &mut trace.buffer);
+            match self.is_apply_only {
+                true => append_rejections(applied, read_clock(), &mut trace.buffer),
+                false => append_trace_records(applied, read_clock(), &mut trace.buffer, 0),
+            }
+        }
+        if let Some((shard, AuditFile { buffer, .. })) = &mut self.shard_trace
+            && applied.lane.is_some_and(|lane| shard.contains_lane(lane))
+        {
+            let block_offset = buffer.len();
+            append_trace_records(applied, read_clock(), buffer, block_offset);
         }
         if let Some(history) = &mut self.history {
             append_history_rows(applied, read_clock(), self.get_result_name, &mut history.buffer);
@@ -136,15 +159,25 @@ impl AuditLog {
         {
             replace_records_by_hash(&mut trace.buffer);
         }
-        self.trace.iter_mut().chain(&mut self.history).try_for_each(AuditFile::write_buffer)
+        // The shard's records come first, so they are complete wherever the trace ends.
+        let shard_trace = self.shard_trace.iter_mut().map(|(_, file)| file);
+        shard_trace
+            .chain(&mut self.trace)
+            .chain(&mut self.history)
+            .try_for_each(AuditFile::write_buffer)
     }
 }
 
-/// Extends the one block in `block`, whose time becomes `applied_at`.
-fn append_trace_records(applied: AppliedBatch<'_>, applied_at: Timestamp, block: &mut Vec<u8>) {
-    if block.is_empty() {
-        block.extend(applied.first_position.0.to_le_bytes());
-        block.resize(TRACE_HEADER_BYTES, 0);
+/// Starts or extends the last block of `buffer`, which is at `block_offset`. Its time becomes `applied_at`.
+fn append_trace_records(
+    applied: AppliedBatch<'_>,
+    applied_at: Timestamp,
+    buffer: &mut Vec<u8>,
+    block_offset: usize,
+) {
+    if buffer.len() == block_offset {
+        buffer.extend(applied.first_position.0.to_le_bytes());
+        buffer.resize(block_offset + TRACE_HEADER_BYTES, 0);
     }
     let mut results = applied.results.iter();
     let append_record = |transaction: Transaction<'_>| {
@@ -154,12 +187,13 @@ fn append_trace_records(applied: AppliedBatch<'_>, applied_at: Timestamp, block:
         // The same function as `xxh3_64`, but faster for a payload; see `journal/round-cost.md`.
         let payload_fingerprint = XxHash3_64::oneshot(transaction.payload) & ((1 << 48) - 1);
         let fields = [id_fingerprint, payload_fingerprint | u64::from(result.0) << 48];
-        block.extend_from_slice(fields.map(u64::to_le_bytes).as_flattened());
+        buffer.extend_from_slice(fields.map(u64::to_le_bytes).as_flattened());
     };
     match applied.unjoined {
         Some(columns) => columns.visit_transactions(append_record),
         None => applied.batch.iter().for_each(append_record),
     }
+    let block = &mut buffer[block_offset..];
     let record_count = ((block.len() - TRACE_HEADER_BYTES) / TRACE_RECORD_BYTES) as u32;
     block[8..16].copy_from_slice(&applied_at.0.to_le_bytes());
     block[16..20].copy_from_slice(&record_count.to_le_bytes());
@@ -240,6 +274,7 @@ mod tests {
             let (first_position, results) = (Position(position), &[ResultCode(result)]);
             let applied = AppliedBatch {
                 time: None,
+                lane: None,
                 first_position,
                 batch: &batch,
                 is_whole: true,

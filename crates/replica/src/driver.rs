@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use lanecast_archive::ArchiveWorker;
 use lanecast_node::{Executor, NodeError, NodeOptions, drive_role, run_roles};
+use lanecast_node_storage::read_memory_bytes;
 use lanecast_protocol::{
     ClusterConfig, Input, LogEnd, NodeConfig, NodeId, Outbox, Position, ResultCode, Role, RoleCore,
     Schedule, SessionId, StateMachine, Timestamp,
@@ -23,6 +24,7 @@ use crate::checkpoint::CheckpointLoader;
 use crate::cursor_file::CursorFile;
 use crate::frontier_file::FrontierFile;
 use crate::periodic_writer::PeriodicWriter;
+use crate::replay_thread::ReplayThread;
 use crate::snapshot_worker::SnapshotWorker;
 use crate::timer_worker::{TimerWorker, read_unix_ms};
 use lanecast_replica_core::{
@@ -30,8 +32,8 @@ use lanecast_replica_core::{
     ReplicaEffects, ReplicaHost, SnapshotStore,
 };
 
-/// Linux gives such a thread a ninth of the weight of a normal one.
-const NICE_INCREMENT: i32 = 10;
+/// A shard's replica keeps batches for tails in one part in this many of its share of the machine's memory.
+const SHARD_MEMORY_DIVISOR: usize = 4;
 
 /// Where a replica keeps its files.
 #[derive(Clone, Debug)]
@@ -100,24 +102,12 @@ pub fn run_node(
 }
 
 fn run_relay(bus: BusHandle) -> Result<(), NodeError> {
-    yield_to_lane_nodes(&bus.get_view().config, &bus.get_view().node);
     let (view, stream_id) = (bus.get_view().clone(), rand::random::<u32>().into());
     let relay = Relay {
         forwarder: Forwarder::new(read_clock(), &view.config, &view.node, Role::Relay, stream_id),
         round_duration: view.config.get_round_duration(),
     };
     drive_role(bus, relay, Outbox::default(), compute_step_interval(&view.config, &view.node))
-}
-
-/// Lowers the CPU priority of this thread, and of those that it starts, on a machine that also has a
-/// lane node. A replay takes whole cores, and acknowledgements must not wait for it.
-fn yield_to_lane_nodes(config: &ClusterConfig, node: &NodeConfig) {
-    let mut neighbors = config.nodes.iter().filter(|peer| peer.get_host() == node.get_host());
-    if neighbors.any(|peer| peer.roles.contains(&Role::Lane))
-        && let Err(error) = rustix::process::nice(NICE_INCREMENT)
-    {
-        tracing::warn!(%error, "cannot lower the CPU priority");
-    }
 }
 
 /// Returns half a round on a machine with more nodes than cores, where each wake-up finds cold CPU
@@ -139,7 +129,6 @@ pub fn run_replica<S: StateMachine>(
     options: ReplicaOptions,
 ) -> Result<(), NodeError> {
     let node = require_replica(config.find_node(node), || format!("id={node}"))?;
-    yield_to_lane_nodes(&config, node);
     let directory = options.data_directory.join("replica");
     let _lock = lock_directory(&directory)?;
     let mut checkpoint_loader =
@@ -152,7 +141,12 @@ pub fn run_replica<S: StateMachine>(
         Replica::open(read_clock(), config.clone(), node, first_stream_id, state_machine, &store)
             .map_err(ReplicaError::wrap_file_error(&directory))?;
     replica.set_cpu_clock(read_thread_cpu_time);
-    let snapshot_worker = SnapshotWorker::spawn(store).map_err(ReplicaError::Thread)?;
+    let replay_thread = ReplayThread::spawn(&config, node).map_err(ReplicaError::Thread)?;
+    let snapshot_worker = run_on_thread(replay_thread.as_ref(), || SnapshotWorker::spawn(store))
+        .map_err(ReplicaError::Thread)?;
+    if let Some(bytes_max) = compute_shard_window_bytes(&config, node) {
+        replica.set_recent_bytes_max(bytes_max);
+    }
     let audit_log = AuditLog::create(node, &options)?;
     if let Some(order_point) = replica.build_status().snapshots.latest {
         tracing::info!(position = %order_point.position, "restored the local snapshot");
@@ -186,6 +180,7 @@ pub fn run_replica<S: StateMachine>(
         archive_worker,
         checkpoint_loader,
         snapshot_worker,
+        replay_thread,
         timer_worker: None,
         disk_completions: Vec::new(),
         node: node.clone(),
@@ -193,6 +188,20 @@ pub fn run_replica<S: StateMachine>(
         directory,
     };
     drive_role(bus, replica, executor, compute_step_interval(&config, node))
+}
+
+/// Runs `task` on `thread`, or else on the calling one.
+fn run_on_thread<T: Send>(thread: Option<&ReplayThread>, task: impl FnOnce() -> T + Send) -> T {
+    match thread {
+        Some(thread) => thread.run_task(task),
+        None => task(),
+    }
+}
+
+/// Returns the limit of the batches that `node` keeps for tails, if it has a shard and the memory's size is known.
+pub fn compute_shard_window_bytes(config: &ClusterConfig, node: &NodeConfig) -> Option<usize> {
+    let memory_bytes = node.tail_shard.and_then(|_| read_memory_bytes())? as usize;
+    Some(memory_bytes / config.count_nodes_on_machine(node) / SHARD_MEMORY_DIVISOR)
 }
 
 fn read_thread_cpu_time() -> Duration {
@@ -226,6 +235,7 @@ struct ReplicaExecutor {
     archive_worker: Option<ArchiveWorker>,
     checkpoint_loader: CheckpointLoader,
     snapshot_worker: SnapshotWorker,
+    replay_thread: Option<ReplayThread>,
     /// Absent until the first timer transaction.
     timer_worker: Option<TimerWorker>,
     disk_completions: Vec<DiskCompletion>,
@@ -280,9 +290,19 @@ impl<S: StateMachine> Executor<Replica<S>> for ReplicaExecutor {
         });
         let completions = (self.disk_completions.drain(..).map(ReplicaCompletion::Disk))
             .chain(archive_replies.map(ReplicaCompletion::Archive));
-        let mut host = StepHost { bus, audit_log: &mut self.audit_log, restored_position: None };
+        let completions = Vec::from_iter(completions);
+        let replay_thread = self.replay_thread.as_mut().and_then(|thread| {
+            thread.should_run_step(now, replica.measure_backlog()).then_some(&*thread)
+        });
+        let mut host = StepHost {
+            bus,
+            is_on_bus_thread: replay_thread.is_none(),
+            audit_log: &mut self.audit_log,
+            restored_position: None,
+        };
         let mut effects = ReplicaEffects { outbox: &mut self.outbox, host: &mut host };
-        let schedule = (replica.run_step(now, inputs, completions, &mut effects))
+        let run_step = || replica.run_step(now, inputs, completions, &mut effects);
+        let schedule = run_on_thread(replay_thread, run_step)
             .map_err(ReplicaError::wrap_file_error(&self.directory))?;
         let restored_position = host.restored_position;
         self.audit_log.write_records()?;
@@ -312,6 +332,8 @@ impl<S: StateMachine> Executor<Replica<S>> for ReplicaExecutor {
 
 struct StepHost<'a> {
     bus: &'a mut Bus,
+    /// Only that thread may send.
+    is_on_bus_thread: bool,
     audit_log: &'a mut AuditLog,
     /// The position of a restore for which the audit log has no files yet.
     restored_position: Option<Position>,
@@ -335,6 +357,8 @@ impl ReplicaHost for StepHost<'_> {
     }
 
     fn flush_outbox(&mut self, outbox: &mut Outbox) {
-        self.bus.send(outbox);
+        if self.is_on_bus_thread {
+            self.bus.send(outbox);
+        }
     }
 }

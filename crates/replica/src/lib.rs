@@ -10,10 +10,13 @@ mod cursor_file;
 mod driver;
 mod frontier_file;
 mod periodic_writer;
+mod replay_thread;
 mod snapshot_worker;
 mod timer_worker;
 
-pub use driver::{ReplicaOptions, run_node, run_replica, run_state_machine};
+pub use driver::{
+    ReplicaOptions, compute_shard_window_bytes, run_node, run_replica, run_state_machine,
+};
 pub use frontier_file::{clear_frontier_terms, load_stored_frontiers};
 pub use lanecast_node::{LogWriter, NodeError, NodeOptions, open_replica_directory};
 pub use lanecast_node_storage::ReplicaError;

@@ -29,11 +29,12 @@ mod network;
 mod oracle;
 mod random_run;
 mod scheduler;
+mod starved_fleet;
 mod topology;
 mod trace;
 mod versioned_ledger;
 
-pub use cluster::{ArchiveLink, NodeLimits, RawSessionId, Stutter, TailId, TailState};
+pub use cluster::{ArchiveLink, NodeLimits, RawSessionId, Stutter, TailId, TailState, Tunnel};
 pub use cluster::{Call, CallId, ClientHandle, ClientSetup, ExpiryLoad, Load, NodeState};
 pub use cluster::{Cluster, ClusterBackup, WALL_CLOCK_ORIGIN};
 pub use coverage::{Coverage, RareState};
@@ -42,6 +43,7 @@ pub use measured_run::MeasuredRun;
 pub use network::{Delivery, Envelope, FilterId, Host, LinkState, NetworkFaults};
 pub use oracle::OrderedTransaction;
 pub use random_run::{RunReport, run_seed};
+pub use starved_fleet::StarvedFleet;
 pub use topology::Topology;
 pub use trace::enable_trace;
 

@@ -18,6 +18,11 @@ pub enum Event {
         envelope: Envelope,
         start_count: Option<u32>,
     },
+    /// A message has passed the ingress tunnel of its destination.
+    TunnelExit {
+        envelope: Envelope,
+        start_count: Option<u32>,
+    },
     RoleTimer(Endpoint),
     DiskWork(NodeId),
     /// A process asks for its generation again, unless it has ended.

@@ -1,17 +1,13 @@
-//! Takes segment files out of one directory and puts them into another, for the archive's checkpoints.
+//! Takes segment files out of one directory, for the archive's checkpoints.
 
 use std::io;
 use std::ops::Range;
-use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::channel;
 
-use lanecast_protocol::{ClusterId, Position};
-use lanecast_storage::disk::Disk;
+use lanecast_protocol::Position;
 
 use crate::StatementLedger;
-use crate::confirmation::Confirmation;
-use crate::metadata_file::MetadataFile;
 use crate::workers::Task;
 
 impl StatementLedger {
@@ -37,18 +33,4 @@ impl StatementLedger {
         }
         Ok(segments.iter().map(|segment| segment.name.format_name()).collect())
     }
-}
-
-/// Records that the segments in `directory` are of `epoch` and confirmed below `positions.end`, and that the
-/// size limit excludes those below `positions.start`.
-pub fn confirm_imported_segments(
-    disk: &dyn Disk,
-    directory: &Path,
-    cluster_id: ClusterId,
-    epoch: u64,
-    positions: Range<Position>,
-) -> io::Result<()> {
-    let confirmation =
-        Confirmation { epoch, confirmed_end: positions.end, trimmed_end: positions.start };
-    confirmation.write_file(disk, directory, cluster_id)
 }

@@ -17,6 +17,7 @@ mod confirmation;
 mod coverage;
 mod export;
 mod format;
+mod import;
 mod indexer;
 mod metadata_file;
 mod missing_ranges;
@@ -35,6 +36,6 @@ mod transfer;
 mod verification;
 mod workers;
 
-pub use export::confirm_imported_segments;
+pub use import::SegmentImport;
 pub use state_machine::{StatementLedger, StatementOptions};
 pub use verification::{VerificationQuery, VerificationStatus};

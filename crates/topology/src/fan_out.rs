@@ -4,7 +4,7 @@
 //! The lanes are divided into *stripes*, each of which has a tree over one group. The first of a tree,
 //! its *root*, reads from the lanes' members. Every replica reads each stripe from one forwarder.
 //!
-//! Each [`TreeKind`] has trees of its own, so a replica waits for no node that must carry more bytes.
+//! Each [`TreeKind`] has trees of its own, so a replica waits for no node that must carry more bytes than it does.
 //!
 //! Invariant: a lane flows either only to higher endpoints or only to lower ones, by its ID alone, so
 //! no mix of revisions of the cluster file can form a cycle.
@@ -29,6 +29,11 @@ const SINGLE_STRIPE_GROUP_COUNT: usize = 8;
 /// A replica receives the stream over at least this many connections from forwarders. On virtual machines
 /// one carries 70 to 90 MB/s.
 const CONNECTION_COUNT_MIN: usize = 8;
+/// [`TreeKind::Columns`] carries an eighth of the bytes or less, so its cost is in packets and in the machines that
+/// a replica waits for. From this many groups on, it has half as many as the other kinds, with one stripe each.
+const COLUMN_GROUP_COUNT_MIN: usize = 4;
+/// A root of such a tree feeds up to this many forwarders itself, which saves a hop.
+const COLUMN_ROOT_ARITY_MAX: usize = 8;
 /// The forwarders that a consumer tries after its parent, before the members.
 const FALLBACK_COUNT: usize = 2;
 
@@ -63,6 +68,19 @@ impl TreeKind {
         self == node.tail_shard.map_or(TreeKind::of_node(node), TreeKind::Shard) && !node.draining
     }
 
+    fn has_whole_entries(self) -> bool {
+        !matches!(self, TreeKind::Columns { .. })
+    }
+
+    /// Returns the number of groups, and whether each has two stripes.
+    fn count_groups(self, forwarder_count: usize, lane_count: usize) -> (usize, bool) {
+        let count = compute_group_count(forwarder_count).min(lane_count);
+        if self.has_whole_entries() || count < COLUMN_GROUP_COUNT_MIN {
+            return (count, count < SINGLE_STRIPE_GROUP_COUNT);
+        }
+        ((count / 2).max(COLUMN_GROUP_COUNT_MIN), false)
+    }
+
     fn includes_lane(self, lane: LaneId) -> bool {
         !matches!(self, TreeKind::Shard(shard) if !shard.contains_lane(lane))
     }
@@ -70,6 +88,7 @@ impl TreeKind {
 
 /// The trees of one kind in one region, which are a function of the cluster file alone.
 pub struct FanOutPlan {
+    kind: TreeKind,
     /// The members of each lane: nearest first, but draining ones last.
     members: FeedRoutes,
     /// The latest former members of each lane. Until a move ends, they may alone have its entries.
@@ -81,6 +100,9 @@ pub struct FanOutPlan {
     replicas: Vec<Endpoint>,
     /// In the plan of a node with a shard: the plan that replaces this one for those lanes.
     shard_plan: Option<(TailShard, Box<FanOutPlan>)>,
+    /// In the plan of the first full replica of a region without trees for those: the plans of the region's
+    /// shards. It reads each lane from its shard, so that a member sends the whole entry once.
+    source_plans: Vec<(TailShard, FanOutPlan)>,
 }
 
 struct Tree {
@@ -112,7 +134,17 @@ impl FanOutPlan {
         let build_plan = |kind| FanOutPlan::for_kind(config, &node.region, kind);
         let shard_plan =
             node.tail_shard.map(|shard| (shard, Box::new(build_plan(TreeKind::Shard(shard)))));
-        FanOutPlan { shard_plan, ..build_plan(TreeKind::of_node(node)) }
+        let mut plan = FanOutPlan { shard_plan, ..build_plan(TreeKind::of_node(node)) };
+        if plan.kind == TreeKind::Full
+            && plan.trees[0].forwarders.is_empty()
+            && plan.replicas.first().is_some_and(|first| first.node == node.id)
+        {
+            let peers = config.nodes.iter().filter(|peer| peer.region == node.region);
+            let shards = BTreeSet::from_iter(peers.filter_map(|peer| peer.tail_shard)).into_iter();
+            plan.source_plans
+                .extend(shards.map(|shard| (shard, build_plan(TreeKind::Shard(shard)))));
+        }
+        plan
     }
 
     fn for_kind(config: &ClusterConfig, region: &str, kind: TreeKind) -> FanOutPlan {
@@ -133,13 +165,12 @@ impl FanOutPlan {
         if forwarders.is_empty() && replicas.len() > direct_count_max {
             forwarders = list_endpoints(Role::Replica, TreeKind::includes_forwarder);
         }
-        let group_count = compute_group_count(forwarders.len()).min(config.lanes.len());
+        let (group_count, is_mirrored) = kind.count_groups(forwarders.len(), config.lanes.len());
         let mut groups = vec![Vec::new(); group_count];
         let bins = (0..group_count as u64).map(|key| Bin { key, load: 0 }).collect();
         for (&forwarder, group) in forwarders.iter().zip(assign_evenly(&forwarders, bins)) {
             groups[group].push(forwarder);
         }
-        let is_mirrored = group_count < SINGLE_STRIPE_GROUP_COUNT;
         let ascending_count = if is_mirrored { group_count } else { group_count / 2 };
         let trees = Vec::from_iter((0..2 * ascending_count).map(|stripe| {
             let is_descending = stripe >= ascending_count;
@@ -174,13 +205,24 @@ impl FanOutPlan {
         }
         let former_members =
             config.lanes.iter().map(|lane| list_former_members(config, lane)).collect();
-        FanOutPlan { members, former_members, stripes, trees, replicas, shard_plan: None }
+        let (shard_plan, source_plans) = Default::default();
+        FanOutPlan {
+            kind,
+            members,
+            former_members,
+            stripes,
+            trees,
+            replicas,
+            shard_plan,
+            source_plans,
+        }
     }
 
     /// Returns the number of connections over which a forwarder sends to each consumer.
     pub fn count_feed_connections(&self) -> usize {
         let plan = self.shard_plan.as_ref().map_or(self, |(_, plan)| plan);
-        CONNECTION_COUNT_MIN.div_ceil(plan.trees.len()).min(FEED_CONNECTION_COUNT_MAX)
+        let count_min = if plan.kind.has_whole_entries() { CONNECTION_COUNT_MIN } else { 1 };
+        count_min.div_ceil(plan.trees.len()).min(FEED_CONNECTION_COUNT_MAX)
     }
 
     /// Returns routes that have only the present members.
@@ -220,7 +262,7 @@ impl FanOutPlan {
     /// Returns the routes of the stream that the replica `node` of this region applies.
     pub fn build_replica_routes(&self, node: NodeId) -> FeedRoutes {
         let replica = Endpoint { node, role: Role::Replica };
-        self.build_routes(&|plan, tree @ Tree { forwarders: group, .. }| {
+        let mut routes = self.build_routes(&|plan, tree @ Tree { forwarders: group, .. }| {
             let Some((parent, sibling_index)) = plan.find_parent(tree, replica) else {
                 return Vec::new();
             };
@@ -229,7 +271,16 @@ impl FanOutPlan {
             let fallbacks =
                 others.cycle().skip(sibling_index).take(FALLBACK_COUNT.min(group.len() - 1));
             [&group[parent]].into_iter().chain(fallbacks).copied().collect()
-        })
+        });
+        // Only this stream reads from them, and no forwarder, so they cannot be part of a cycle.
+        for (lane, route) in (0..).map(LaneId).zip(&mut routes) {
+            let mut plans = self.source_plans.iter();
+            if let Some((_, plan)) = plans.find(|(shard, _)| shard.contains_lane(lane)) {
+                let forwarders = &plan.trees[plan.stripes[lane.to_index()]].forwarders;
+                route.splice(..0, forwarders.iter().copied().take(1 + FALLBACK_COUNT));
+            }
+        }
+        routes
     }
 
     fn build_routes(
@@ -259,7 +310,11 @@ impl FanOutPlan {
 
     /// Returns the most consumers that a forwarder of the non-empty `group` is given.
     fn compute_arity(&self, group: &[Endpoint]) -> usize {
-        (group.len() - 1 + self.list_leaves(group).len()).div_ceil(group.len()).max(2)
+        let arity = (group.len() - 1 + self.list_leaves(group).len()).div_ceil(group.len()).max(2);
+        match self.kind.has_whole_entries() {
+            true => arity,
+            false => arity.max((group.len() - 1).min(COLUMN_ROOT_ARITY_MAX)),
+        }
     }
 
     /// Returns the rank in `tree` of the parent of `replica`, and the number of earlier leaves

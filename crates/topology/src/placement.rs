@@ -22,13 +22,18 @@ struct Placement<'a> {
 }
 
 impl<'a> Placement<'a> {
-    fn new(nodes: Vec<&'a NodeConfig>, member_count: usize) -> Placement<'a> {
+    fn new(nodes: Vec<&'a NodeConfig>, lane_count: usize, member_count: usize) -> Placement<'a> {
         let mut first_indexes = BTreeMap::new();
         let machines = (nodes.iter().enumerate())
             .map(|(index, node)| *first_indexes.entry(node.get_host()).or_insert(index))
             .collect();
         let loads = vec![Load::default(); nodes.len()];
-        let groups = if member_count == 5 { assign_groups(&nodes) } else { vec![0; nodes.len()] };
+        let groups = match member_count {
+            5 => assign_groups(&nodes, 2),
+            // A node's several lanes need different successors, or its failure would double the load of one.
+            3 if lane_count <= nodes.len() => assign_groups(&nodes, 1),
+            _ => vec![0; nodes.len()],
+        };
         Placement { nodes, machines, groups, node_loads: loads.clone(), machine_loads: loads }
     }
 
@@ -65,18 +70,20 @@ impl<'a> Placement<'a> {
     }
 }
 
-/// Returns the group of each node: two or three nodes of each region, or all unless at least three regions have equally many.
+/// Returns the group of each node: at least `region_node_count` nodes of each region, or all unless at least three
+/// regions have equally many.
 ///
-/// A node then exchanges entries with few others, and a successor's connections already carry a lane, so they
-/// need no TCP slow start.
-fn assign_groups(nodes: &[&NodeConfig]) -> Vec<usize> {
+/// Two slow or failed nodes then rarely share a lane, a node exchanges entries with few others, and a successor's
+/// connections already carry a lane, so they need no TCP slow start. See `journal/starved-machines.md`.
+fn assign_groups(nodes: &[&NodeConfig], region_node_count: usize) -> Vec<usize> {
     let mut counts = BTreeMap::<&String, usize>::new();
     let ranks = Vec::from_iter(nodes.iter().map(|node| {
         let count = counts.entry(&node.region).or_default();
         std::mem::replace(count, *count + 1)
     }));
     let is_uniform = counts.len() >= 3 && counts.values().min() == counts.values().max();
-    let group_count = if is_uniform { (nodes.len() / counts.len() / 2).max(1) } else { 1 };
+    let group_count =
+        if is_uniform { (nodes.len() / counts.len() / region_node_count).max(1) } else { 1 };
     ranks.into_iter().map(|rank| rank % group_count).collect()
 }
 
@@ -87,7 +94,7 @@ fn assign_groups(nodes: &[&NodeConfig]) -> Vec<usize> {
 /// with the farthest as first successor: its followers' votes reach it soonest after it notices
 /// the failure itself. Five members are two in the home region, two in the nearest (one is the
 /// first successor) and one in the next. Within a region, a lane's members avoid each other's
-/// machines. Five members then stay in the leader's group. Last, the least loaded node on the least loaded
+/// machines. They then stay in the leader's group, unless they are three and a node leads several lanes. Last, the least loaded node on the least loaded
 /// machine is chosen.
 pub fn place_lanes(
     config: &ClusterConfig,
@@ -116,7 +123,7 @@ pub fn place_lanes(
     let mut regions: Vec<&String> = config.regions.iter().collect();
     regions.retain(|&region| nodes.iter().any(|node| node.region == *region));
 
-    let mut placement = Placement::new(nodes, member_count);
+    let mut placement = Placement::new(nodes, lane_count, member_count);
     let mut lanes = Vec::with_capacity(lane_count);
     for &home_region in regions.iter().cycle().take(lane_count) {
         let mut by_distance = regions.clone();
@@ -179,6 +186,18 @@ mod tests {
                 let expected = [10, 12, 8][config.get_region_index(node.id)];
                 assert!(own_lanes.count().abs_diff(expected) <= 1, "node={}", node.id);
             }
+        }
+    }
+
+    #[test]
+    fn nodes_that_lead_one_lane_each_share_their_lanes_with_two_others() {
+        let config = build_config([12; 3]);
+        let lanes = place_lanes(&config, config.nodes.len(), 3).unwrap();
+        for node in &config.nodes {
+            let own_lanes = lanes.iter().filter(|lane| lane.members.contains(&node.id));
+            let members = BTreeSet::from_iter(own_lanes.clone().flat_map(|lane| &lane.members));
+            assert_eq!((members.len(), own_lanes.clone().count()), (3, 3), "node={}", node.id);
+            assert_eq!(own_lanes.filter(|lane| lane.members[0] == node.id).count(), 1);
         }
     }
 

@@ -27,7 +27,7 @@ fn create_config(replica_count: usize, relay_count: usize) -> ClusterConfig {
 /// Follows each replica's first choices to a member. Returns every (source, consumer, lane) between
 /// two nodes, and the most hops of any path.
 fn trace_edges(config: &ClusterConfig) -> (BTreeSet<(Endpoint, Endpoint, usize)>, usize) {
-    let plan = FanOutPlan::new(config, "east");
+    let plan = FanOutPlan::for_node(config, &config.nodes[3]);
     let (mut edges, mut depth, mut forwarder_routes) = (BTreeSet::new(), 0, BTreeMap::new());
     for replica in config.rank_endpoints(Role::Replica, "east", 0) {
         for (lane, route) in plan.build_replica_routes(replica.node).into_iter().enumerate() {
@@ -78,6 +78,22 @@ fn members_send_each_lane_once_and_forwarders_share_the_rest() {
                 "replica_count={replica_count} edge_count={}",
                 edges.len()
             );
+        }
+    }
+}
+
+#[test]
+fn apply_only_replicas_have_few_sources_and_one_connection_to_each() {
+    for (replica_count, source_count_max, depth_max) in [(8, 4, 3), (31, 4, 3), (320, 8, 4)] {
+        let mut config = create_config(replica_count, 0);
+        config.nodes[3..].iter_mut().for_each(|node| node.apply_only = true);
+        let (edges, depth) = trace_edges(&config);
+        assert!(depth <= depth_max, "replica_count={replica_count} depth={depth}");
+        for node in &config.nodes[3..] {
+            let edges = edges.iter().filter(|edge| edge.1.node == node.id);
+            let sources = edges.map(|edge| edge.0).filter(|source| source.role != Role::Lane);
+            assert!(BTreeSet::from_iter(sources).len() <= source_count_max, "node={}", node.id);
+            assert_eq!(FanOutPlan::for_node(&config, node).count_feed_connections(), 1);
         }
     }
 }
@@ -162,7 +178,8 @@ fn apply_only_replicas_and_the_other_nodes_never_read_from_each_other() {
 }
 
 #[test]
-fn a_member_sends_one_copy_to_the_replicas_of_a_shard_and_no_other_replica_reads_from_them() {
+fn a_member_sends_one_copy_to_the_replicas_of_a_shard_and_no_other_apply_only_replica_reads_from_them()
+ {
     let mut config = create_config(40, 0);
     let shards = TailShard::iter_all(4).map(Some).cycle().take(8).chain(std::iter::repeat(None));
     for (node, shard) in config.nodes[5..].iter_mut().zip(shards) {
@@ -190,4 +207,23 @@ fn a_member_sends_one_copy_to_the_replicas_of_a_shard_and_no_other_replica_reads
         }
     }
     assert_eq!(whole_copy_counts, [1; LANE_COUNT]);
+}
+
+#[test]
+fn first_full_replica_reads_each_lane_from_the_root_of_its_shard() {
+    let mut config = create_config(12, 0);
+    let shards = TailShard::iter_all(4).map(Some).cycle().take(8).chain(std::iter::repeat(None));
+    for (node, shard) in config.nodes[5..].iter_mut().zip(shards) {
+        (node.apply_only, node.tail_shard) = (true, shard);
+    }
+    let [first_routes, second_routes] = [&config.nodes[3], &config.nodes[4]]
+        .map(|node| FanOutPlan::for_node(&config, node).build_replica_routes(node.id));
+    assert!(second_routes.iter().all(|route| route[0].role == Role::Lane));
+    for (lane, route) in (0..).map(LaneId).zip(first_routes) {
+        assert_eq!(route[2..], second_routes[lane.to_index()]);
+        let [root, peer] = [0, 1].map(|rank| config.find_node(route[rank].node).unwrap());
+        assert!(root.tail_shard.unwrap().contains_lane(lane) && root.tail_shard == peer.tail_shard);
+        let root_routes = FanOutPlan::for_node(&config, root).build_forwarder_routes(route[0]);
+        assert_eq!(root_routes[lane.to_index()][0].role, Role::Lane);
+    }
 }

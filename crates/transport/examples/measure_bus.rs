@@ -57,6 +57,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         let batch: Batch = std::iter::repeat_n(transaction, transaction_count).collect();
         let batch_bytes = batch.as_bytes().len();
         let message = NodeMessage::Lane(LaneMessage::Forward {
+            route: Default::default(),
             request_id: 1,
             client_unix_ms: None,
             lanes: Vec::new(),

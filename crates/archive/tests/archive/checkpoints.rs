@@ -140,7 +140,7 @@ async fn prune_removes_nothing_while_a_needed_part_is_damaged_or_missing() {
         let original = fs::read(&path).unwrap();
         bytes.map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
         for result in [
-            test.archive.prune_history(CLUSTER_ID, |_| true).await.map(drop),
+            test.archive.prune_history(CLUSTER_ID, false, |_| true).await.map(drop),
             verify(&test.archive, false).await.map(drop),
         ] {
             assert!(result.unwrap_err().to_string().contains(&part.format_name()));
@@ -149,7 +149,7 @@ async fn prune_removes_nothing_while_a_needed_part_is_damaged_or_missing() {
         assert_eq!(verify(&test.archive, false).await.unwrap().start_position, Position(0));
     }
     let test = TestArchive::create(CLUSTER_ID, 2).await;
-    let error = test.archive.prune_history(CLUSTER_ID, |_| true).await.unwrap_err();
+    let error = test.archive.prune_history(CLUSTER_ID, false, |_| true).await.unwrap_err();
     assert!(error.to_string().contains("no checkpoint"), "{error}");
 }
 
@@ -158,7 +158,7 @@ async fn prune_can_be_interrupted_at_any_request() {
     let (test, checkpoints) = create_archive().await;
     let expected = verify(&test.archive, true).await.unwrap();
     let prune = async |archive: &Archive| {
-        archive.prune_history(CLUSTER_ID, |found| found.number <= 1).await.unwrap()
+        archive.prune_history(CLUSTER_ID, false, |found| found.number <= 1).await.unwrap()
     };
     let (archive, store) = copy_to_slow_store(&test).await;
     let outcome = prune(&archive).await;
@@ -186,10 +186,13 @@ async fn readers_and_writers_with_a_pruned_head_continue() {
     let (archive, head) = (&test.archive, test.head.clone().unwrap());
     let [first, second] = [0, 1].map(|sequence| archive.read_segment(None, sequence));
     let (first, second) = (Arc::new(first.await.unwrap()), Arc::new(second.await.unwrap()));
-    let start = archive.prune_history(CLUSTER_ID, |_| true).await.unwrap().start.unwrap();
+    let start = archive.prune_history(CLUSTER_ID, false, |_| true).await.unwrap().start.unwrap();
     assert_eq!(start.position, checkpoints[2].position);
     // An earlier bound does not move the start back.
-    assert_eq!(archive.prune_history(CLUSTER_ID, |_| false).await.unwrap().start, Some(start));
+    assert_eq!(
+        archive.prune_history(CLUSTER_ID, false, |_| false).await.unwrap().start,
+        Some(start)
+    );
 
     assert_eq!(archive.read_head(CLUSTER_ID, Some(&first)).await.unwrap().as_ref(), Some(&head));
     assert_eq!(archive.append_segment(second.clone()).await.unwrap().as_ref(), Some(&head));
@@ -267,7 +270,7 @@ async fn rollback_keeps_exactly_the_earlier_positions_and_can_be_interrupted_at_
 async fn rollback_stops_at_the_pruned_start_and_later_checkpoints_skip_the_discarded_ones() {
     let (test, checkpoints) = create_archive().await;
     let (archive, start) = (&test.archive, checkpoints[1].position);
-    archive.prune_history(CLUSTER_ID, |found| found.position <= start).await.unwrap();
+    archive.prune_history(CLUSTER_ID, false, |found| found.position <= start).await.unwrap();
     assert!(roll_back(archive, Position(start.0 - 1)).await.unwrap_err().is_pruned());
     roll_back(archive, Position(start.0 + 20)).await.unwrap();
     let checkpoint = upload_checkpoint(archive).await;

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    Batch, ClientId, ClientIdentity, ErrorKind, IdQuery, IdStatus, LOOKUP_ID_COUNT_MAX, LaneId,
-    LaneMessage, LaneRouter, Outbox, Position, QUERY_COST_MIN, QUERY_ID_COUNT_MAX, Refusal,
-    Response, SessionId, Timestamp, Transaction,
+    Batch, ClientId, ClientIdentity, Endpoint, ErrorKind, ForwardRoute, IdQuery, IdStatus,
+    LOOKUP_ID_COUNT_MAX, LaneId, LaneMessage, LaneRouter, Outbox, Position, QUERY_COST_MIN,
+    QUERY_ID_COUNT_MAX, Refusal, Response, Role, SessionId, Timestamp, Transaction,
 };
 
 use super::{Answer, LookUp};
@@ -104,8 +104,10 @@ impl Gateway {
             return self.refuse_lookup(now, session, 0, failure, outbox);
         }
         let lanes = self.config.iter_lanes().filter_map(|(lane, _)| {
-            let leader = self.config.find_node(self.dispatcher.find_leader(now, lane)?.node);
-            Some((leader.is_none_or(|node| node.region != self.region), lane))
+            let (node, route) = self.dispatcher.find_route(now, lane)?;
+            let is_remote =
+                self.config.find_node(node).is_none_or(|node| node.region != self.region);
+            Some(((route != ForwardRoute::Direct, is_remote), lane))
         });
         let parts = lanes.min().map(|(_, lane)| (lane, Batch::default(), Vec::new()));
         self.start_lookup(now, session, Answer::Head(None), parts.into_iter().collect(), outbox);
@@ -184,8 +186,12 @@ impl Gateway {
         for (request_id, (lane, batch, indexes)) in (key + 1..).zip(parts) {
             let query = IdQuery { request_id, lane, batch };
             cost += query.get_cost();
-            if let Some(leader) = self.dispatcher.find_leader(now, lane) {
-                outbox.send_message(leader, LaneMessage::IdQuery(query));
+            if let Some((node, route)) = self.dispatcher.find_route(now, lane) {
+                let message = match route {
+                    ForwardRoute::Direct => LaneMessage::IdQuery(query),
+                    route => LaneMessage::RelayedQuery { route, query },
+                };
+                outbox.send_message(Endpoint { node, role: Role::Lane }, message);
                 queries.insert(request_id, (lane, indexes));
             } else if let Answer::Statuses(statuses) = &mut answer {
                 indexes.into_iter().for_each(|index| statuses[index] = IdStatus::Unavailable);

@@ -83,13 +83,22 @@ pub(super) async fn submit_batch(
     let (body, mut memory) = read_json_body(&caller, request).await?;
     let Batch { transactions } = parse_json(&body)?;
     memory.add_amount(transactions.len() * ELEMENT_MEMORY_BYTES)?;
-    let mut postings = Vec::with_capacity(transactions.len());
+    let (mut postings, mut refusal) = (Vec::with_capacity(transactions.len()), None);
     for (index, json) in transactions.into_iter().enumerate() {
-        postings.push(parse_posting(json, Some(index))?);
+        match (parse_posting(json, Some(index)), &mut refusal) {
+            (Ok(posting), _) => postings.push(posting),
+            (Err(error), None) => refusal = Some(error.body),
+            (Err(error), Some(refusal)) => refusal.push_further_error(error),
+        }
         // Other clients' pipelines share this thread.
         tokio::task::coop::consume_budget().await;
     }
     drop(body);
+    if let Some(refusal) = refusal {
+        // Its size grows with the batch, so it keeps the permit.
+        let response = build_json_response(&refusal, memory);
+        return Ok(set_status_code(response, StatusCode::BAD_REQUEST, Duration::ZERO));
+    }
     let batch = caller.get_backend().submitter.submit_batch(postings, memory).await;
 
     let outcomes = batch.postings.iter().zip(&batch.outcomes);

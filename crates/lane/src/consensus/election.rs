@@ -42,15 +42,15 @@ pub(super) enum SuffixStart {
 
 impl Member {
     /// Returns the voter that replaces the leader in a failover: the first in the order of the
-    /// members, unless it is draining or `is_unhealthy` and another one is not.
-    pub fn select_failover_successor(
+    /// members, of those that are not draining and have the lowest `rank_health`.
+    pub fn select_failover_successor<R: Ord>(
         &self,
-        is_unhealthy: impl Fn(NodeId) -> bool,
+        rank_health: impl Fn(NodeId) -> R,
     ) -> Option<NodeId> {
         let nodes = self.log.get_voters().iter().map(|voter| voter.node);
         nodes.filter(|&node| node != self.term.get_owner()).min_by_key(|&node| {
             let rank = self.members.iter().position(|&member| member == node);
-            (self.is_draining(node), is_unhealthy(node), rank.unwrap_or(usize::MAX))
+            (self.is_draining(node), rank_health(node), rank.unwrap_or(usize::MAX))
         })
     }
 

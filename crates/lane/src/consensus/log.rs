@@ -195,6 +195,18 @@ impl Log {
         index.0 + LIVE_ENTRY_COUNT < self.commit_index.min(self.synced_index).0
     }
 
+    /// Returns about the size of the entries through `commit_index` that this log lacks, from that of its last
+    /// ones. Returns zero if they are only live traffic.
+    pub fn estimate_backlog_bytes(&self, commit_index: LogIndex) -> usize {
+        let missing_count = commit_index.0.saturating_sub(self.last.id.index.0);
+        if missing_count <= LIVE_ENTRY_COUNT {
+            return 0;
+        }
+        let entries = self.iter_after(LogIndex(0)).rev().take(LIVE_ENTRY_COUNT as usize);
+        let byte_count: usize = entries.clone().map(Entry::estimate_bytes).sum();
+        (byte_count / entries.count().max(1)).saturating_mul(missing_count as usize)
+    }
+
     /// Returns whether entries have remained uncommitted for longer than any round trip can take.
     pub fn is_commit_stalled(&self) -> bool {
         self.commit_index.0 + LIVE_ENTRY_COUNT < self.last.id.index.0

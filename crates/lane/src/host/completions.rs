@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use lanecast_protocol::{AggregatorMessage, Entry, LogIndex, Stage, Timestamp};
+use lanecast_protocol::{AggregatorMessage, Entry, Stage, Timestamp};
 
 use super::LaneHost;
+use crate::catch_up::count_entry_bytes;
 use crate::effects::{Completion, Consumer, DiskRead, Effects, WriteToken};
-use crate::expiry::find_logged_expiry;
 
 impl LaneHost {
     pub(super) fn route_completion(
@@ -73,44 +73,24 @@ impl LaneHost {
                 self.resume_backfill(now, gap.lane, effects);
             }
             Completion::Exported { lane, peer, chunk } => {
-                if let Some(lane) = self.find_lane(lane) {
-                    let horizon = find_logged_expiry(lane.get_member().get_log()).horizon;
-                    lane.backfill.handle_exported(peer, chunk, horizon, &mut effects.outbox);
-                }
+                self.finish_chunk_request((lane, peer), chunk, effects);
             }
             Completion::Read { read, entries } => self.finish_read(now, read, entries, effects),
         }
     }
 
-    pub(super) fn refill_catch_up_budget(&mut self) {
-        self.catch_up.refill_budget(self.context.ticks.get_round_count(), |lane| {
-            let index = self.lane_indexes[lane.to_index()].expect("the lane is hosted");
-            let log = self.lanes[index].get_member().get_log();
-            log.iter_after(LogIndex(0)).next_back().map_or(0, Entry::estimate_bytes)
-        });
-    }
-
-    /// Starts the reads that the catch-up budget allows. Those of cached entries finish at once.
-    pub(super) fn start_catch_up_reads(&mut self, now: Timestamp, effects: &mut Effects) {
-        while let Some(read) = self.catch_up.take_read() {
-            let lane = self.find_lane(read.lane).expect("the read is of a hosted lane");
-            match lane.get_member().get_log().read_cache(read.first_index, read.bytes_max) {
-                Some(entries) => self.finish_read(now, read, entries, effects),
-                None => effects.disk_reads.push(read),
-            }
-        }
-    }
-
-    fn finish_read(
+    pub(super) fn finish_read(
         &mut self,
         now: Timestamp,
         read: DiskRead,
         entries: Vec<Entry>,
         effects: &mut Effects,
     ) {
-        self.catch_up.finish_read(&read, &entries);
         match read.consumer {
             Consumer::Follower(node) => {
+                let byte_count = count_entry_bytes(&entries);
+                self.catch_up.finish_read(&read, byte_count);
+                self.feeds.take_spare_bytes(byte_count);
                 let lane = self.find_lane(read.lane).expect("the read is of a hosted lane");
                 lane.handle_follower_read(node, entries);
             }

@@ -24,13 +24,6 @@ impl LaneHost {
         self.feeds.handle_request(now, stream, &cursors, &mut effects.outbox);
     }
 
-    /// Lowers the rate of backlogs while the order is late. Call it once per tick.
-    pub(super) fn adapt_feed_rate(&mut self, now: Timestamp, ended_round: Round) {
-        let lag_count = ended_round.0.saturating_sub(self.context.order.get_end().round.0);
-        let tolerance_count = 2 * self.context.ticks.get_round_count();
-        self.feeds.adapt_rate(self.order_lag.record_lag(now, lag_count, tolerance_count));
-    }
-
     /// Call it last in a poll, so that appends and marks are written before any feed.
     pub(super) fn poll_feeds(&mut self, now: Timestamp, effects: &mut Effects) {
         let get_log = |lane: LaneId| {
@@ -42,8 +35,8 @@ impl LaneHost {
         {
             let log = get_log(lane);
             let last_index = last_index.min(log.get_commit_index()).min(log.get_synced_index());
-            let (consumer, queue_index) = (Consumer::Feed(stream), None);
-            let read = DiskRead { lane, first_index, last_index, bytes_max, consumer, queue_index };
+            let (consumer, is_paced) = (Consumer::Feed(stream), false);
+            let read = DiskRead { lane, first_index, last_index, bytes_max, consumer, is_paced };
             effects.disk_reads.push(read);
         }
     }

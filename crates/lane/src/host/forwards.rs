@@ -1,6 +1,6 @@
 //! Handles a gateway's `Forward` request in two steps. `handle_forward` passes it to the ID index,
 //! which runs on another thread. `admit_transactions` takes the completion, admits the new IDs, and
-//! queues the admission results for the end of the round.
+//! queues the admission results for the end of a round.
 //!
 //! A request whose clients' clocks do not confirm the commit time is first held until a peer has confirmed it:
 //! see `journal/client-clock.md`.
@@ -8,12 +8,13 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    AdmissionChecksum, AdmissionResult, Batch, CommitTime, Endpoint, ForwardChecksum,
-    GatewayMessage, IdQueryResult, LaneId, LaneMessage, NodeId, RecordChecksum, Refusal, Role,
-    Round, Timestamp, Transaction,
+    AdmissionChecksum, AdmissionResult, Batch, CommitTime, DuplicateStatus, ForwardChecksum,
+    GatewayMessage, IdQueryResult, LaneId, LaneMessage, NodeId, RecordChecksum, Refusal, Round,
+    Timestamp, Transaction,
 };
 
 use super::LaneHost;
+use super::forward_relay::ReplyPath;
 use crate::admission::compare_payloads;
 use crate::effects::Effects;
 use crate::host_context::HostContext;
@@ -29,6 +30,8 @@ const HOLD_TIMEOUT: Duration = Duration::from_millis(TOLERANCE_MS);
 
 pub(super) struct ForwardRequest {
     pub gateway: NodeId,
+    /// The follower that has passed the request on.
+    pub relay: Option<NodeId>,
     pub request_id: u64,
     pub lanes: Vec<LaneId>,
     pub checksum: ForwardChecksum,
@@ -43,7 +46,7 @@ impl LaneHost {
         client_unix_ms: Option<u64>,
         effects: &mut Effects,
     ) {
-        let ForwardRequest { gateway, request_id, ref lanes, ref batch, .. } = request;
+        let ForwardRequest { gateway, relay, request_id, ref lanes, ref batch, .. } = request;
         assert_eq!(lanes.len(), batch.get_count() as usize, "gateway={gateway} omitted lanes");
         if !self.forward_filter.accept_request(gateway, request_id) {
             return;
@@ -51,8 +54,7 @@ impl LaneHost {
         // Half of the queue is reserved for inserts, which followers need in order to make progress.
         if self.id_queue_bytes > ID_QUEUE_BYTES_MAX / 2 {
             let refusal = build_refusal(request_id, lanes.len(), Refusal::Busy);
-            let gateway = Endpoint { node: gateway, role: Role::Gateway };
-            return effects.outbox.send_message(gateway, refusal);
+            return effects.outbox.messages.push(ReplyPath { gateway, relay }.route_reply(refusal));
         }
         self.id_queue_bytes += batch.as_bytes().len();
         if self.context.wall_clock.is_confirmed_by_clients(client_unix_ms) {
@@ -91,7 +93,7 @@ impl LaneHost {
         held_us: u32,
         effects: &mut Effects,
     ) {
-        let ForwardRequest { gateway, request_id, lanes, checksum, batch } = request;
+        let ForwardRequest { gateway, relay, request_id, lanes, checksum, batch } = request;
         let sequence = self.context.lookup_count;
         self.context.lookup_count += 1;
         self.worker_timers.start_lookup(arrived_at);
@@ -100,6 +102,7 @@ impl LaneHost {
             may_admit,
             held_us,
             gateway,
+            relay,
             request_id,
             lanes,
             batch,
@@ -130,7 +133,7 @@ impl LaneHost {
         AdmissionLookupReply { request, ids }: AdmissionLookupReply,
     ) {
         self.id_queue_bytes -= request.batch.as_bytes().len();
-        let gateway = Endpoint { node: request.gateway, role: Role::Gateway };
+        let path = ReplyPath { gateway: request.gateway, relay: request.relay };
         let mut checksums = Vec::with_capacity(ids.records.len());
         checksums.extend(request.batch.iter().map(RecordChecksum::from_transaction));
         if ForwardChecksum::from_records(&request.lanes, checksums.iter().copied())
@@ -138,13 +141,13 @@ impl LaneHost {
             != request.checksum
         {
             tracing::error!(
-                gateway = %gateway.node,
+                gateway = %request.gateway,
                 request.request_id,
                 "refusing transactions that do not match their checksum; check the memory of both nodes"
             );
             let refusal =
                 build_refusal(request.request_id, ids.records.len(), Refusal::Unavailable);
-            return self.context.deferred_messages.push((gateway, refusal.into()));
+            return self.queue_reply(path, refusal);
         }
         for (&lane, &(key, _)) in request.lanes.iter().zip(&ids.hashes) {
             if let Some(admission) = self.find_lane(lane).and_then(Lane::get_admission) {
@@ -159,15 +162,23 @@ impl LaneHost {
             (request.may_admit && self.context.wall_clock.has_time()).then_some(request.sequence);
         let time = self.context.wall_clock.get_last_time();
         for (index, transaction) in request.batch.iter().enumerate() {
+            let header_count_max = if self.append_window.is_full() { 0 } else { header_count_max };
             let lane = self.find_lane(request.lanes[index]);
-            admission_results.push(decide_admission_result(
+            let result = decide_admission_result(
                 lane,
                 sequence,
                 (transaction, checksums[index]),
                 (&ids, index),
                 time,
                 header_count_max,
-            ));
+            );
+            if let AdmissionResult::Pending {
+                duplicate_status: DuplicateStatus::Original, ..
+            } = result
+            {
+                self.append_window.record_admission(transaction.get_record_bytes());
+            }
+            admission_results.push(result);
         }
         let slack_us =
             Some(self.context.ticks.get_next_tick().duration_since(now).as_micros() as u32);
@@ -177,8 +188,53 @@ impl LaneHost {
             admission_results,
             slack_us,
             held_us: request.held_us,
+            round_trip_us: convert_to_us(
+                self.context.get_round_trip_to(request.gateway)
+                    + self.get_round_trip_rise(request.gateway),
+            ),
+            append_queue_us: convert_to_us(self.measure_append_queue()),
         };
-        self.context.deferred_messages.push((gateway, message.into()));
+        self.queue_reply(path, message);
+    }
+
+    fn queue_reply(&mut self, path: ReplyPath, reply: GatewayMessage) {
+        match path.relay {
+            Some(_) => self.context.deferred_messages.push(path.route_reply(reply)),
+            None => self.gateways.queue_admission_results(path.gateway, reply),
+        }
+    }
+
+    /// Returns by how much the round trip of small messages to the region of `node` exceeds its shortest one.
+    /// Within this region the result is zero, because a rise there is a wait for a CPU.
+    fn get_round_trip_rise(&self, node: NodeId) -> Duration {
+        let region = self.context.get_region_index(node);
+        if region == self.context.get_region_index(self.node) {
+            return Duration::ZERO;
+        }
+        self.context.clock_sync.get_round_trip_rise(region)
+    }
+
+    /// Returns how much longer than small messages the appends take to reach the fastest majority, in the
+    /// slowest lane that this node leads. Followers time the health reports that follow the appends. Their replies
+    /// wait in the queue of the other direction, so that one counts too.
+    fn measure_append_queue(&self) -> Duration {
+        let measure_follower = |node: NodeId| {
+            let report = self.context.peers.find_live_report(node)?;
+            let sending = Duration::from_micros(report.receiver_lateness_us.into());
+            let receiving =
+                self.context.peers.get_round_trip_lateness(node).saturating_sub(sending);
+            let lateness = sending.max(receiving);
+            Some(lateness.saturating_sub(self.get_round_trip_rise(node) / 2))
+        };
+        let led_members = self.iter_members().filter(|member| member.is_leader());
+        let delays = led_members.filter_map(|member| {
+            let voters = member.get_log().get_voters();
+            let mut delays =
+                Vec::from_iter(voters.iter().filter_map(|voter| measure_follower(voter.node)));
+            delays.sort_unstable();
+            delays.into_iter().take(voters.len() / 2).next_back()
+        });
+        delays.max().unwrap_or_default()
     }
 }
 
@@ -190,6 +246,8 @@ fn build_refusal(request_id: u64, transaction_count: usize, refusal: Refusal) ->
         admission_results,
         slack_us: None,
         held_us: 0,
+        round_trip_us: 0,
+        append_queue_us: 0,
         checksum,
     }
 }

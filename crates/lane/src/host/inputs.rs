@@ -1,12 +1,14 @@
 //! Routes network inputs to the lanes and services of a node.
 
 use lanecast_protocol::{
-    AggregatorMessage, Endpoint, Input, LaneMessage, MemberId, ReplicaMessage, Request, RoleStatus,
-    Stage, Timestamp,
+    AggregatorMessage, Endpoint, ForwardRoute, GatewayMessage, Input, LaneMessage, MemberId,
+    ReplicaMessage, Request, Role, RoleStatus, Stage, Timestamp,
 };
 
 use super::LaneHost;
+use super::forward_relay::{ReplyPath, relay_request};
 use super::forwards::ForwardRequest;
+use crate::catch_up::ChunkRequest;
 use crate::effects::Effects;
 use crate::forced_recovery::list_lane_batches;
 use crate::host_context::HostContext;
@@ -24,7 +26,9 @@ impl LaneHost {
         self.operator_sessions.handle_input(&input, &mut self.lanes, &mut effects.outbox);
         match input {
             Input::Message { source, message } => {
-                self.handle_message(raw_now, source, message, effects)
+                if let Some(message) = relay_request(source.node, message, &mut effects.outbox) {
+                    self.handle_message(raw_now, source, message, effects);
+                }
             }
             Input::Request {
                 request: Request::ExpireIds { .. } | Request::UpdateIdExpiry { .. },
@@ -103,15 +107,38 @@ impl LaneHost {
                     disk_check.handle_probe_reply(source, nonce, probe_reply);
                 }
             }
-            LaneMessage::Forward { request_id, client_unix_ms, lanes, checksum, batch } => {
-                let request =
-                    ForwardRequest { gateway: source.node, request_id, lanes, checksum, batch };
+            LaneMessage::Forward { route, request_id, client_unix_ms, lanes, checksum, batch } => {
+                let ReplyPath { gateway, relay } = ReplyPath::from_route(source.node, route);
+                let request = ForwardRequest { gateway, relay, request_id, lanes, checksum, batch };
                 self.handle_forward(now, request, client_unix_ms, effects);
             }
+            LaneMessage::RelayRequest => self.offer_relay(source, &mut effects.outbox),
+            LaneMessage::RelayedResults { gateway, request_id, admission_results, checksum } => {
+                // Without `slack_us`, the gateway takes no sample of its round trip to a leader.
+                let message = GatewayMessage::AdmissionResults {
+                    request_id,
+                    admission_results,
+                    slack_us: None,
+                    held_us: 0,
+                    round_trip_us: 0,
+                    append_queue_us: 0,
+                    checksum,
+                };
+                effects
+                    .outbox
+                    .send_message(Endpoint { node: gateway, role: Role::Gateway }, message);
+            }
+            LaneMessage::RelayedQueryReply { gateway, reply } => {
+                let gateway = Endpoint { node: gateway, role: Role::Gateway };
+                effects.outbox.send_message(gateway, GatewayMessage::IdQueryReply(reply));
+            }
             LaneMessage::IdQuery(query) => {
-                let lane = self.find_lane_index(query.lane).map(|index| &mut self.lanes[index]);
-                let lookup = ClientLookup::new(source, query);
-                self.id_queries.handle_query(now, lookup, lane, &self.context, &mut effects.outbox);
+                let path = ReplyPath::from_route(source.node, ForwardRoute::Direct);
+                self.handle_query(now, ClientLookup::new(path, query), effects);
+            }
+            LaneMessage::RelayedQuery { route, query } => {
+                let path = ReplyPath::from_route(source.node, route);
+                self.handle_query(now, ClientLookup::new(path, query), effects);
             }
             LaneMessage::Summary(summary) => {
                 let HostContext { order, clock_sync, .. } = &mut self.context;
@@ -152,9 +179,7 @@ impl LaneHost {
                 }
             }
             LaneMessage::IdChunkRequest { gap, first_key } => {
-                self.update_backfill(gap.lane, |backfill| {
-                    backfill.handle_request(source.node, gap, first_key, effects)
-                });
+                self.handle_chunk_request(ChunkRequest { peer: source.node, gap, first_key });
             }
             LaneMessage::IdChunkReply { lane, chunk, horizon } => {
                 self.update_backfill(lane, |backfill| {
@@ -216,6 +241,11 @@ impl LaneHost {
                 }
             }
         }
+    }
+
+    fn handle_query(&mut self, now: Timestamp, lookup: ClientLookup, effects: &mut Effects) {
+        let lane = self.find_lane_index(lookup.get_lane()).map(|index| &mut self.lanes[index]);
+        self.id_queries.handle_query(now, lookup, lane, &self.context, &mut effects.outbox);
     }
 
     /// Discards the delays that were measured while the local clock had a wrong rate.

@@ -4,20 +4,17 @@ use std::io;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    Endpoint, GatewayMessage, Input, LaneMessage, RoleCore, Round, SUBSCRIPTION_RENEWAL, Schedule,
-    Stage, Timestamp, WalRecord,
+    GatewayMessage, Input, LaneMessage, Outbox, RoleCore, Round, Schedule, Stage, Timestamp,
+    WalRecord,
 };
 
 use super::LaneHost;
 use crate::effects::{Completion, Effects};
+use crate::gateway_schedule::{Renewal, Tick};
 use crate::host_context::HostContext;
 use crate::id_command::IdCommand;
 use crate::limits::DEFERRED_MESSAGE_COUNT_MAX;
 use crate::maintenance::NodeState;
-
-/// Unchanged leaderships are repeated this often to the gateways of other regions, which need them only
-/// for banks that have failed over. A gateway's `LEADER_TIMEOUT` allows for two lost announcements.
-const REMOTE_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(280);
 
 impl RoleCore<Effects> for LaneHost {
     type Message = LaneMessage;
@@ -76,9 +73,8 @@ impl LaneHost {
             && self.context.group_commit.get_deadline().is_none();
         self.context.compression_budget.start_round(&self.context.config.settings);
         self.context.update_commit_time(now);
-        self.adapt_feed_rate(now, ended_round);
         // The round's appends are sent first. Their sync causes the poll that starts the reads.
-        self.refill_catch_up_budget();
+        self.divide_egress(now, ended_round);
         let has_leadership_changed = self.update_leaderships(now, ended_round);
         let has_health_changed = self.disk_check.is_none() && self.update_health(now);
         if self.disk_check.is_none() {
@@ -89,6 +85,7 @@ impl LaneHost {
                 lane.poll_backfill(now, &self.context, effects);
                 lane.poll_retirement(now, &mut effects.outbox);
             }
+            self.update_append_window(now);
         }
         self.drain_lanes(now, effects);
         self.submit_urgent_write(now, new_identity, effects);
@@ -96,7 +93,7 @@ impl LaneHost {
         ticks.finish_tick(now, order.get_end(), clock_sync);
         clock_sync.poll(now, &mut effects.outbox);
         order.poll(now, &mut effects.outbox);
-        self.poll_links(&mut effects.outbox);
+        self.poll_links();
         self.context.wall_clock.send_probes(now, &mut effects.outbox);
         if !self.held_forwards.is_empty() {
             self.context.wall_clock.send_confirmation_probes(now, &mut effects.outbox);
@@ -106,9 +103,7 @@ impl LaneHost {
         effects.outbox.messages.append(&mut self.context.deferred_messages);
         self.send_health_reports(now, true, &mut effects.outbox);
         let has_changed = has_leadership_changed || has_health_changed;
-        if has_changed || now >= self.next_announcement {
-            self.announce_leaderships(now, has_changed, effects);
-        }
+        self.poll_gateways(now, ended_round, has_changed, &mut effects.outbox);
     }
 
     /// Outputs the work that inputs and completions have caused, unless it can wait for the tick.
@@ -127,11 +122,14 @@ impl LaneHost {
         if self.id_queue_bytes == 0 {
             self.id_queries.start_lookup(now, &mut self.context, effects);
         }
-        if self.context.deferred_messages.len() > DEFERRED_MESSAGE_COUNT_MAX {
+        let deferred_count =
+            self.context.deferred_messages.len() + self.gateways.get_message_count();
+        if deferred_count > DEFERRED_MESSAGE_COUNT_MAX {
             effects.outbox.messages.append(&mut self.context.deferred_messages);
+            self.gateways.send_all_results(&mut effects.outbox);
         }
         if has_leadership_changed {
-            self.announce_leaderships(now, true, effects);
+            self.announce_change(&mut effects.outbox);
         }
     }
 
@@ -152,18 +150,14 @@ impl LaneHost {
     /// Moves each lane's pending messages, records, ID commands and reads to `effects` or
     /// `context`.
     fn drain_lanes(&mut self, now: Timestamp, effects: &mut Effects) {
-        let id_command_count = effects.id_commands.len();
+        let (id_command_count, read_count) = (effects.id_commands.len(), effects.disk_reads.len());
         for lane in &mut self.lanes {
-            let read_count = effects.disk_reads.len();
             if let Some(index) = lane.drain_output(now, &mut self.context, effects) {
                 self.feeds.handle_truncation(lane.get_member().get_lane(), index);
             }
             self.id_queries.send_replies(now, lane.get_member(), &mut effects.outbox);
-            let log = lane.get_member().get_log();
-            for read in effects.disk_reads.split_off(read_count) {
-                effects.disk_reads.extend(self.catch_up.queue_read(read, log));
-            }
         }
+        self.pace_follower_reads(read_count, effects);
         for command in &effects.id_commands[id_command_count..] {
             if let IdCommand::Insert { batch, .. } = command {
                 self.id_queue_bytes += batch.get_record_bytes();
@@ -209,31 +203,52 @@ impl LaneHost {
         }
     }
 
-    fn announce_leaderships(&mut self, now: Timestamp, has_changed: bool, effects: &mut Effects) {
-        self.next_announcement = now + SUBSCRIPTION_RENEWAL;
-        let leaderships: Vec<_> = (self.iter_members().filter(|member| member.is_leader()))
+    /// Sends the admission results, probes and unchanged leaderships that are due at this tick, or with
+    /// `has_changed` the leaderships to all gateways.
+    fn poll_gateways(
+        &mut self,
+        now: Timestamp,
+        ended_round: Round,
+        has_changed: bool,
+        outbox: &mut Outbox,
+    ) {
+        if has_changed {
+            self.announce_change(outbox);
+        }
+        let HostContext { ticks, clock_sync, health, .. } = &self.context;
+        let completion_time = match health.is_degraded() {
+            true => Duration::ZERO,
+            false => clock_sync.get_delays().get_completion_time(),
+        };
+        let tick =
+            Tick { time: now, ended_round, next_time: ticks.get_next_tick(), completion_time };
+        let is_for_all = self.is_disk_full || self.iter_members().any(|member| member.is_leader());
+        for Renewal { gateway, has_probe } in self.gateways.poll_tick(tick, outbox) {
+            if has_probe {
+                self.context.links.send_probe(gateway, outbox);
+            }
+            if !has_changed && (is_for_all || gateway.node == self.node) {
+                outbox.send_message(gateway, self.build_announcement());
+            }
+        }
+    }
+
+    /// The admission results go first, because a gateway abandons its requests once a lane has a new leader.
+    fn announce_change(&mut self, outbox: &mut Outbox) {
+        self.gateways.send_all_results(outbox);
+        let announcement = self.build_announcement();
+        for gateway in self.gateways.iter_gateways() {
+            outbox.send_message(gateway, announcement.clone());
+        }
+    }
+
+    fn build_announcement(&self) -> GatewayMessage {
+        let leaderships = (self.iter_members().filter(|member| member.is_leader()))
             .map(|member| (member.get_lane(), member.get_term()))
             .collect();
         // If most nodes are degraded, a client that changed its gateway would only reach another
         // degraded one.
         let is_degraded = self.context.health.is_degraded() && !self.context.peers.is_fleet_slow();
-        let is_disk_full = self.is_disk_full;
-        let is_for_all = !leaderships.is_empty() || has_changed || is_disk_full;
-        let includes_remote = has_changed || is_disk_full || now >= self.next_remote_announcement;
-        if includes_remote {
-            self.next_remote_announcement = now + REMOTE_ANNOUNCEMENT_INTERVAL;
-        }
-        let is_local = |gateway: &Endpoint| {
-            let config = &self.context.config;
-            let get_region = |node| config.find_node(node).map(|node| &node.region);
-            get_region(gateway.node) == get_region(self.node)
-        };
-        for &gateway in self.gateways.iter().filter(|gateway| {
-            gateway.node == self.node || (is_for_all && (includes_remote || is_local(gateway)))
-        }) {
-            let leaderships = leaderships.clone();
-            let message = GatewayMessage::Leaderships { leaderships, is_disk_full, is_degraded };
-            effects.outbox.send_message(gateway, message);
-        }
+        GatewayMessage::Leaderships { leaderships, is_disk_full: self.is_disk_full, is_degraded }
     }
 }

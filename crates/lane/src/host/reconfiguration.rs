@@ -30,7 +30,7 @@ impl LaneHost {
     pub(super) fn update_peers(&mut self, node: &NodeConfig) {
         let config = &self.context.config;
         self.context.peers.update_config(config, node);
-        self.gateways = config.rank_endpoints_for_node(Role::Gateway, node);
+        self.gateways.update_config(config, node);
         self.local_peers = config.rank_endpoints_for_node(Role::Lane, node);
         self.context.wall_clock.update_config(config, node);
         let region = config.get_region_index(node.id);

@@ -75,10 +75,9 @@ impl LaneHost {
         }
     }
 
-    /// Probes the gateways, and compares this node's links with those of its peers.
-    pub(super) fn poll_links(&mut self, outbox: &mut Outbox) {
+    /// Compares this node's links with those of its peers.
+    pub(super) fn poll_links(&mut self) {
         let HostContext { links, peers, order, config, .. } = &mut self.context;
-        links.send_probes(peers.get_time(), &self.gateways, outbox);
         links.update_state(order.get_end().round, config, peers);
     }
 
@@ -143,6 +142,8 @@ impl LaneHost {
             overdue_percent: health.stutter.get_overdue_percent(),
             sync_wait_us,
             is_degraded: health.is_degraded(),
+            is_catching_up: self.lanes.iter().any(|lane| lane.is_catching_up()),
+            is_saturated: self.append_window.is_saturated(),
             complete_round: order.get_end().round,
             gateway_count: links.count_gateways(),
             gateway_region_mask: links.get_gateway_region_mask(),

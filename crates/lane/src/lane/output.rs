@@ -28,7 +28,7 @@ impl Lane {
                 last_index: last,
                 bytes_max: MESSAGE_ENTRY_BYTES,
                 consumer,
-                queue_index: None,
+                is_paced: false,
             });
         });
         if let Some(leadership) = &mut self.leadership {

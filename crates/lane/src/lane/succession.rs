@@ -95,9 +95,7 @@ impl Lane {
         {
             return Some(TermChange::Transfer(successor, ElectionCause::Degraded));
         }
-        // Within a region, any member leads as well as its lateness allows.
-        let is_local =
-            |node| context.get_region_index(node) == context.get_region_index(member.get_id().node);
+        let home_region = context.get_region_index(members[0]);
         let (own_lateness, margin) =
             (context.health.get_mean_lateness(), peers.get_timeout_min() / LATENESS_MARGIN_DIVISOR);
         let get_lateness = |node| {
@@ -105,20 +103,28 @@ impl Lane {
                 peers.find_report(node).map_or(0, |report| report.mean_lateness_us.into()),
             )
         };
-        let is_steadier = |node| {
-            2 * (get_lateness(node) + margin) < own_lateness
-                && is_local(node)
+        // A leader outside the home region delays each transaction by its way there. Lateness varies and
+        // delays all lanes, so it counts twice as much. See `journal/starved-machines.md`.
+        let compute_cost = |node, lateness: Duration| {
+            let region = context.get_region_index(node);
+            lateness.max(context.clock_sync.get_delays().get_round_trip(home_region, region) / 4)
+        };
+        let get_cost = |node| compute_cost(node, get_lateness(node));
+        let is_steadier = |&node: &NodeId| {
+            (get_cost(node) + margin) * 3 / 2 < own_lateness
                 && is_ready(node)
                 && can_lead(node)
                 && peers.find_healthy_ms(node).is_some()
         };
+        // Overload is uneven, and a transfer would only move it.
         if cause == ElectionCause::Return
+            && !peers.is_fleet_late()
             && now >= leadership.elected_at + TERM_DURATION_MIN
-            && let Some(successor) = member.iter_peers().find(|&node| is_steadier(node))
+            && let Some(successor) =
+                member.iter_peers().filter(is_steadier).min_by_key(|&node| get_cost(node))
         {
             return Some(TermChange::Transfer(successor, ElectionCause::Degraded));
         }
-        let home_region = context.get_region_index(members[0]);
         let rank_by_location =
             |node| (node != members[0], context.get_region_index(node) != home_region);
         let is_eligible = |node| match cause {
@@ -128,8 +134,13 @@ impl Lane {
             ElectionCause::Drain if is_replaced && readiness == Readiness::Unlisted => {
                 let is_listed = members.contains(&node)
                     && replication.get_readiness(node) >= Readiness::Draining;
-                is_ready(node)
-                    || (is_listed && members.iter().all(|&node| member.is_draining(node)))
+                // A common voter with a new incarnation votes again only after the move.
+                let is_learner = |node| {
+                    let id = member.find_follower(node).and_then(|other| other.get_member_id());
+                    id.is_some_and(|id| !log.get_voters().contains(&id))
+                };
+                let is_excluded = |&node: &NodeId| member.is_draining(node) || is_learner(node);
+                is_ready(node) || (is_listed && members.iter().all(is_excluded))
             }
             ElectionCause::Drain => is_ready(node),
             // Any other successor would compete with a failover that may already be under way.
@@ -143,7 +154,8 @@ impl Lane {
                     member.get_lane().to_index() as u32 % RETURN_STEP_COUNT * RETURN_STEP_MS;
                 rank_by_location(node) < rank_by_location(member.get_id().node)
                     && is_ready(node)
-                    && (!is_local(node) || get_lateness(node) <= own_lateness + margin)
+                    && get_lateness(node)
+                        <= compute_cost(member.get_id().node, own_lateness) + margin
                     && now >= leadership.elected_at + TERM_DURATION_MIN
                     && peers.find_healthy_ms(node) >= Some(return_ms)
                     && replication.get_excess(node, context) <= peers.get_timeout()

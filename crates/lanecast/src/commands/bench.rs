@@ -12,7 +12,7 @@ use lanecast_testbed::bench::distributed::{
     summarize_traces,
 };
 use lanecast_testbed::bench::{BenchOptions, run_bench};
-use lanecast_testbed::interrupt::{Completion, run_until_interrupted};
+use lanecast_testbed::interrupt::{Completion, StopRequest, run_with_stop_request};
 use lanecast_testbed::plot::{PlotReport, render_timeline};
 use lanecast_testbed::report::Report;
 use lanecast_testbed::workload::Workload;
@@ -137,7 +137,8 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
             start_at,
             timeout: Duration::from_secs(distributed.timeout),
         };
-        return run_to_exit_code(run_part(&options), |part| {
+        let stop_request = &StopRequest::default();
+        return run_to_exit_code(stop_request, run_part(&options, stop_request), |part| {
             let saved = write_output(report_path, &serde_json::to_string(&part)?);
             print_summary(&part.build_report(), saved)
         });
@@ -159,7 +160,9 @@ pub fn run_and_summarize(
 ) -> Result<ExitCode> {
     // The clients hold about 0.4 s of postings.
     prefault_client_memory(0.4 * options.workload.compute_peak_rate());
-    run_to_exit_code(run_bench(options), |report| print_summary(&report, save_report(&report)))
+    run_to_exit_code(&StopRequest::default(), run_bench(options), |report| {
+        print_summary(&report, save_report(&report))
+    })
 }
 
 /// Prepares the memory of `posting_count` unfinished calls.
@@ -177,12 +180,14 @@ fn load_reports<T: DeserializeOwned>(paths: &[PathBuf], source: &str) -> Result<
     paths.iter().map(load_report).collect()
 }
 
-/// Runs `future` and passes its output to `finish`, unless a signal arrives first.
+/// Runs `future` and passes its output to `finish`, unless a signal arrives first that
+/// `stop_request` does not intercept.
 fn run_to_exit_code<T>(
+    stop_request: &StopRequest,
     future: impl Future<Output = Result<T>>,
     finish: impl FnOnce(T) -> Result<ExitCode>,
 ) -> Result<ExitCode> {
-    match run_until_interrupted(future)? {
+    match run_with_stop_request(stop_request, future)? {
         Completion::Finished(output) => finish(output),
         Completion::Interrupted { signal_number } => {
             Ok(ExitCode::from(SIGNAL_EXIT_CODE_BASE + signal_number))

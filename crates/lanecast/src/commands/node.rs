@@ -132,6 +132,7 @@ fn compute_prefault_bytes(config: &ClusterConfig, name: &str) -> usize {
     let share_bytes = MACHINE_PREFAULT_BYTES_MAX / config.count_nodes_on_machine(node);
     let cache_mib =
         if node.roles.contains(&Role::Lane) { config.settings.log_cache_mib } else { 0 };
-    let peak_bytes = PEAK_BUFFER_BYTES + ((cache_mib as usize) << 20);
+    let window_bytes = lanecast_replica::compute_shard_window_bytes(config, node).unwrap_or(0);
+    let peak_bytes = PEAK_BUFFER_BYTES + ((cache_mib as usize) << 20) + window_bytes;
     (peak_bytes / PEAK_LANE_COUNT * config.lanes.len()).min(peak_bytes).min(share_bytes)
 }

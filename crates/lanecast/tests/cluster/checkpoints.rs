@@ -1,6 +1,7 @@
 //! `lanecast archive checkpoint` and `prune`, and the restores and replicas that start from a checkpoint.
 
 mod faults;
+mod statements;
 
 use std::fs;
 use std::time::Duration;

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use lanecast_ledger::{AccountId, Operation};
 use lanecast_testbed::workload::Topology;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::process::{Child, Command};
 
@@ -251,4 +252,86 @@ async fn part_reports_a_foreign_posting_a_dead_replica_and_a_missing_part() {
         "1 end markers of parts missing",
     ];
     assert_outcome(part, 1, &expected_texts).await;
+}
+
+/// Starts a cluster that writes its traces to `traces`. It has one full replica, and two shards on two replicas each.
+async fn start_sharded_cluster(traces: &Path) -> TestCluster {
+    let mut cluster = TestCluster::start_without_accounts(|options| {
+        options.topology = Some(Topology {
+            regions: vec!["east".to_owned()],
+            lane_count: 4,
+            replica_count: 5,
+            full_replica_count: Some(1),
+            tail_shard_count: Some(2),
+            ..Topology::build_small()
+        });
+        options.trace_directory = Some(traces.to_owned());
+    })
+    .await;
+    cluster.wait_until_ready().await.unwrap();
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn traces_of_the_shards_cover_the_order_and_subscribers_do_not() {
+    let traces = tempfile::tempdir().unwrap();
+    let cluster = start_sharded_cluster(traces.path()).await;
+    let directory = cluster.get_directory().get_path();
+    // The larger batches are stored as columns.
+    let workload = "seed = 1\nphases = [{ duration_s = 3, rate = 600 }]\ntopology.regions = ['east']\n\
+        [traffic]\nbank_count = 6\naccount_count = 100\npayload_bytes = [100, 3000]\n\
+        subscriber_count = 6\nsubscriber_outage_s = [0, 2.5]";
+    fs::write(directory.join("workload.toml"), workload).unwrap();
+    let common = format!("workload.toml --start-at {}", compute_start_time());
+    let spawn = |arguments: &str| spawn_bench(directory, &Vec::from_iter(arguments.split(' ')));
+    let part = spawn(&format!("{common} --cluster cluster.toml --sums --report 1.json"));
+    assert_outcome(part, 0, &["0 unanswered"]).await;
+    let summarize = format!("{common} --traces {} --report r.json", traces.path().display());
+    assert_outcome(spawn(&summarize), 0, &[]).await;
+
+    // The replicas 1 and 3 have the first shard, and 2 and 4 the second.
+    let original = read_json(&directory.join("r.json"));
+    let merge = "--merge 1.json --replicas r.json --report report.json";
+    for (restored_indexes, falsified_index, expected_code, expected_text) in [
+        (&[0, 1, 4][..], None, 0, "no violation"),
+        (&[1, 3], None, 0, "no violation"),
+        (&[0, 1, 3], None, 1, "nor a replica of each shard has a trace of the whole order"),
+        (&[0], Some(1), 1, "replica-east-2 + replica-east-3 has"),
+        (&[0, 1], Some(4), 1, "replica-east-4 + replica-east-5 has"),
+    ] {
+        let mut replicas = original.clone();
+        for &index in restored_indexes {
+            let sums = &mut replicas[index]["sums"];
+            sums["first_position"] = json!(1);
+            sums["blocks"][0]["count"] = json!(sums["blocks"][0]["count"].as_u64().unwrap() - 1);
+        }
+        if let Some::<usize>(index) = falsified_index {
+            replicas[index]["shard_sums"]["blocks"][0]["sum"] = json!(1);
+        }
+        fs::write(directory.join("r.json"), replicas.to_string()).unwrap();
+        assert_outcome(spawn(merge), expected_code, &[expected_text]).await;
+    }
+    let delay = &read_json(&directory.join("report.json"))["subscriber_delay_ms"];
+    assert!(delay["max"].as_f64() > Some(500.0), "the outage has delayed no row: {delay}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn terminated_part_writes_a_report_that_fails_the_merge() {
+    let cluster = start_cluster().await;
+    let directory = &cluster.get_directory().get_path().to_owned();
+    let workload = WORKLOAD.replace("duration_s = 3", "duration_s = 300");
+    fs::write(directory.join("workload.toml"), format!("{workload}subscriber_count = 6")).unwrap();
+    let start_at = compute_start_time();
+    let parts = ["1/2", "2/2"].map(|part| spawn_part(directory, part, &start_at, "600"));
+    wait_until_load_runs(&cluster).await;
+    cluster.pause_node("replica-west-1").unwrap();
+    for part in parts {
+        let pid = Pid::from_raw(part.id().unwrap() as i32).unwrap();
+        kill_process(pid, Signal::TERM).unwrap();
+        let expected_texts = ["a signal ended the part early", "replica-west-1 did not report"];
+        assert_outcome(part, 1, &expected_texts).await;
+    }
+    let expected_texts = ["a signal ended the part early (part 2)", "after the ack: p50"];
+    assert_outcome(spawn_merge(directory, &PART_FILES[..2]), 1, &expected_texts).await;
+    assert!(read_json(&directory.join("report.json"))["acknowledged_count"].as_u64() > Some(0));
 }

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use lanecast_client::ClientOptions;
 use lanecast_protocol::{LaneId, Position, Refusal, Role, SubmitStatus};
+use lanecast_testbed::link_emulator::{Command, IsolationTarget};
 use lanecast_testbed::workload::Topology;
 
 use crate::support::*;
@@ -25,6 +26,20 @@ async fn clients_leave_a_silent_or_dead_gateway_within_the_bound() {
     calls.extend(cluster.submit_postings(build_transfers(1, "dead", 100)).await);
     assert_all_acknowledged(&calls);
     assert_prompt_answers(&calls);
+    cluster.verify_order(&calls).await;
+}
+
+/// East's bank uses only central's gateway, which reaches east's leaders only through west's followers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bank_outside_its_home_region_is_served_across_a_cut() {
+    let mut cluster = TestCluster::start().await;
+    let mut session = GatewaySession::open(&cluster, 1, "lane-central-1").await;
+    let target = IsolationTarget::RegionPair(["east", "central"].map(String::from));
+    cluster.control_links(&Command::Isolate { target: target.clone(), enabled: true }).unwrap();
+    session.send_batch(&build_transfers(1, "relayed", 100)).await;
+    let calls = session.finish_calls().await;
+    assert_all_acknowledged(&calls);
+    cluster.control_links(&Command::Isolate { target, enabled: false }).unwrap();
     cluster.verify_order(&calls).await;
 }
 

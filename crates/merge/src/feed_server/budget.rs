@@ -4,6 +4,9 @@
 //! interval, the bytes sent exceed the tokens added by at most
 //! `2 * BURST_BYTES + ROOT_DEBT_BYTES_MAX` and two messages.
 //!
+//! What a node sends to members that are behind comes first. Feeds get the rest of the tokens from time, and
+//! never less than the least spare rate.
+//!
 //! Live entries take at most half of the tokens from time, and none of the copies for backlogs. Any
 //! number of live consumers therefore cannot starve a root whose backlog keeps them out of its tree.
 
@@ -32,21 +35,50 @@ pub(super) struct SendBudget {
     /// Indexed by [`Bucket`].
     balances: [i64; 2],
     spare_bytes_per_s: u64,
+    /// Feeds get no more of the spare rate than this. It recovers 16 times as slowly, because each probe of a
+    /// link that is slower than the spare rate delays appends.
+    link_bytes_per_s: u64,
+    /// What members have been sent, and the tokens from time have not paid yet.
+    member_debt_bytes: u64,
     refilled_at: Timestamp,
+}
+
+/// Returns half of `bytes_per_s` if `is_too_high`, and otherwise the next of `step_count` steps.
+fn compute_next_rate(bytes_per_s: u64, is_too_high: bool, step_count: u64) -> u64 {
+    let rate = match is_too_high {
+        true => bytes_per_s / 2,
+        false => bytes_per_s + SPARE_BYTES_PER_S_MAX / step_count,
+    };
+    rate.clamp(SPARE_BYTES_PER_S_MIN, SPARE_BYTES_PER_S_MAX)
 }
 
 impl SendBudget {
     pub fn new(now: Timestamp) -> SendBudget {
-        SendBudget { balances: [0; 2], spare_bytes_per_s: SPARE_BYTES_PER_S_MAX, refilled_at: now }
+        SendBudget {
+            balances: [0; 2],
+            spare_bytes_per_s: SPARE_BYTES_PER_S_MAX,
+            link_bytes_per_s: SPARE_BYTES_PER_S_MAX,
+            member_debt_bytes: 0,
+            refilled_at: now,
+        }
     }
 
     /// Halves the spare rate if `are_commits_late`, and otherwise raises it by one step of 32.
     pub fn adapt_rate(&mut self, are_commits_late: bool) {
-        let rate = match are_commits_late {
-            true => self.spare_bytes_per_s / 2,
-            false => self.spare_bytes_per_s + SPARE_BYTES_PER_S_MAX / 32,
-        };
-        self.spare_bytes_per_s = rate.clamp(SPARE_BYTES_PER_S_MIN, SPARE_BYTES_PER_S_MAX);
+        self.spare_bytes_per_s = compute_next_rate(self.spare_bytes_per_s, are_commits_late, 32);
+    }
+
+    pub fn adapt_link_rate(&mut self, is_link_full: bool) {
+        self.link_bytes_per_s = compute_next_rate(self.link_bytes_per_s, is_link_full, 16 * 32);
+    }
+
+    pub fn get_spare_rate(&self) -> u64 {
+        self.spare_bytes_per_s
+    }
+
+    pub fn take_spare_bytes(&mut self, byte_count: usize) {
+        self.member_debt_bytes =
+            (self.member_debt_bytes + byte_count as u64).min(BURST_BYTES as u64);
     }
 
     pub fn is_throttled(&self) -> bool {
@@ -57,13 +89,22 @@ impl SendBudget {
     pub fn refill(&mut self, now: Timestamp) {
         let elapsed = now.duration_since(std::mem::replace(&mut self.refilled_at, now));
         let elapsed_us = elapsed.min(REFILL_INTERVAL_MAX).as_micros() as u64;
-        let share_bytes = (self.spare_bytes_per_s * elapsed_us / 2_000_000) as i64;
-        let [live_bytes, backlog_bytes] = self.balances.map(|balance| balance + share_bytes);
-        let fill_bucket = |own_bytes: i64, other_bytes: i64| {
-            (own_bytes + (other_bytes - BURST_BYTES).max(0)).min(BURST_BYTES)
-        };
-        self.balances =
-            [fill_bucket(live_bytes, backlog_bytes), fill_bucket(backlog_bytes, live_bytes)];
+        let count_bytes = |bytes_per_s: u64| bytes_per_s * elapsed_us / 1_000_000;
+        let member_bytes = (self.member_debt_bytes)
+            .min(count_bytes(self.spare_bytes_per_s - SPARE_BYTES_PER_S_MIN));
+        self.member_debt_bytes -= member_bytes;
+        let feed_bytes = (count_bytes(self.spare_bytes_per_s) - member_bytes)
+            .min(count_bytes(self.link_bytes_per_s));
+        let [live_bytes, backlog_bytes] =
+            self.balances.map(|balance| balance + feed_bytes as i64 / 2);
+        // A burst of backlog takes the same time at any rate of the link, down to a quarter of the highest.
+        let burst_bytes = (BURST_BYTES * self.link_bytes_per_s as i64
+            / SPARE_BYTES_PER_S_MAX as i64)
+            .max(BURST_BYTES / 4);
+        self.balances = [
+            (live_bytes + (backlog_bytes - burst_bytes).max(0)).min(BURST_BYTES),
+            (backlog_bytes + (live_bytes - BURST_BYTES).max(0)).min(burst_bytes),
+        ];
     }
 
     pub fn add_tokens(&mut self, bucket: Bucket, byte_count: usize) {

@@ -164,6 +164,7 @@ pub struct FeedServer {
     /// The streams that may have a backlog to send: those of roots, and all others.
     backlog_queues: [VecDeque<StreamKey>; 2],
     backlog_turn: usize,
+    backlog_sent_at: Option<Timestamp>,
     connection_count: usize,
     timer_interval: Duration,
     next_timer_poll: Timestamp,
@@ -189,6 +190,7 @@ impl FeedServer {
             },
             backlog_queues: Default::default(),
             backlog_turn: 0,
+            backlog_sent_at: None,
             connection_count: 1,
             timer_interval: config.get_round_duration() / 2,
             next_timer_poll: now,
@@ -212,6 +214,24 @@ impl FeedServer {
     /// Adapts the rate for backlogs. A member calls this once per tick.
     pub fn adapt_rate(&mut self, are_commits_late: bool) {
         self.sender.budget.adapt_rate(are_commits_late);
+    }
+
+    /// Adapts the share of that rate that feeds may take. Late appends lower it only if a backlog may have
+    /// delayed them. A member calls this once per tick.
+    pub fn adapt_link_rate(&mut self, now: Timestamp, are_appends_late: bool) {
+        let has_backlog =
+            self.backlog_sent_at.is_some_and(|time| now < time + SUBSCRIPTION_RENEWAL);
+        self.sender.budget.adapt_link_rate(are_appends_late && has_backlog);
+    }
+
+    /// Returns the bytes per second that the node may send to all that are behind.
+    pub fn get_spare_rate(&self) -> u64 {
+        self.sender.budget.get_spare_rate()
+    }
+
+    /// Charges the spare rate for `byte_count` bytes that the node has sent to another member.
+    pub fn take_spare_bytes(&mut self, byte_count: usize) {
+        self.sender.budget.take_spare_bytes(byte_count);
     }
 
     /// Replaces the cursors of `key`. Requires that `poll` finds a log for each of `requests`.
@@ -424,6 +444,7 @@ impl FeedServer {
             self.sender.send_entries(now, key, cursor, get_log(cursor.lane), outbox);
             stream.sent_at = stream.sent_at.max(cursor.sent_at);
             queue.push_back(key);
+            self.backlog_sent_at = Some(now);
             self.backlog_turn = (self.backlog_turn + 1) % BACKLOG_TURN_COUNT;
         }
     }

@@ -24,10 +24,11 @@ fn take_decisions(schedule: &mut Schedule) -> Vec<(u64, Decision)> {
         .collect()
 }
 
+type GenerateOperation = fn(&mut StdRng, u16) -> Operation;
+
 fn is_posted(ledger: &mut Ledger, Posting { id, payload }: &Posting) -> bool {
     let batch = Batch::from_iter([Transaction { client_id: ClientId(0), id, payload }]);
     let mut results = Vec::new();
-    ledger.set_rule_version(RuleVersion(2));
     ledger.apply_batch(Position(0), &batch, &mut results);
     results == [ResultCode::SUCCESS]
 }
@@ -74,11 +75,13 @@ fn generate_clearing_operation(rng: &mut StdRng, day: u16) -> Operation {
 /// are ordered at random.
 fn is_random_order_equivalent(
     seed: u64,
-    generate: fn(&mut StdRng, u16) -> Operation,
+    (version, generate): (RuleVersion, GenerateOperation),
     mut schedule: Schedule,
 ) -> bool {
     let (mut rng, mut expected, mut actual) =
         (StdRng::seed_from_u64(seed), Ledger::default(), Ledger::default());
+    expected.set_rule_version(version);
+    actual.set_rule_version(version);
     let postings: Vec<_> = (0..400)
         .map(|index| build_posting(index.into(), &generate(&mut rng, index)))
         .filter(|posting| is_posted(&mut expected, posting))
@@ -105,18 +108,19 @@ fn is_random_order_equivalent(
 
 #[test]
 fn postings_that_post_in_input_order_post_in_every_scheduled_order() {
-    for generate in [generate_operation, generate_clearing_operation] {
+    let cases: [(_, GenerateOperation); 3] = [
+        (RuleVersion::FIRST, generate_operation),
+        (RuleVersion(2), generate_operation),
+        (RuleVersion(2), generate_clearing_operation),
+    ];
+    for (index, case) in cases.into_iter().enumerate() {
         for seed in 0..1000 {
             assert!(
-                is_random_order_equivalent(seed, generate, Schedule::new(false)),
-                "seed={seed}"
+                is_random_order_equivalent(seed, case, Schedule::new(false)),
+                "case={index} seed={seed}"
             );
         }
-        assert!(!(0..10).all(|seed| is_random_order_equivalent(
-            seed,
-            generate,
-            Schedule::new(true)
-        )));
+        assert!(!(0..10).all(|seed| is_random_order_equivalent(seed, case, Schedule::new(true))));
     }
 }
 

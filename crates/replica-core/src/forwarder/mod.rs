@@ -84,7 +84,7 @@ pub struct Forwarder {
     cluster_lane_count: usize,
     /// What it receives and caches.
     columns: LaneColumns,
-    feeds: FeedSet,
+    pub(crate) feeds: FeedSet,
     /// The lanes that are open in `feeds`.
     lanes: BTreeMap<LaneId, ForwardedLane>,
     server: FeedServer,

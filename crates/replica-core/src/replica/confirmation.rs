@@ -98,7 +98,11 @@ impl<S: StateMachine> Replica<S> {
 
     pub(super) fn poll_confirmation(&mut self, now: Timestamp, outbox: &mut Outbox) {
         self.record_hashes(now);
-        self.confirmer.poll(now, &self.comparator.standing, outbox);
+        // A tail or the archive's writer may move to any replica with whole lanes, and continues at once.
+        let has_readers = self.state.columns.has_whole_lanes()
+            || self.publisher.gateways.iter_live(now).next().is_some()
+            || !self.sessions.is_empty();
+        self.confirmer.poll(now, has_readers, &self.comparator.standing, outbox);
         self.release_results(now, outbox);
     }
 

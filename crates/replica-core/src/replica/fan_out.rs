@@ -18,6 +18,7 @@ impl<S: StateMachine> Replica<S> {
     /// does it first and sends `outbox` keeps the time of apply out of its consumers' latency.
     /// Returns whether this replica was among the consumers.
     pub fn forward_entries(&mut self, now: Timestamp, outbox: &mut Outbox) -> io::Result<bool> {
+        self.forwarder.feeds.adopt_link_state(&self.stream.feeds);
         self.forwarder.poll(now, outbox);
         self.deliver_own_messages(now, outbox)
     }

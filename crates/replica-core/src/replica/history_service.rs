@@ -56,6 +56,11 @@ impl<S: StateMachine> Replica<S> {
         self.archiver.as_ref().map(Archiver::list_archived_indexes).unwrap_or_default()
     }
 
+    /// Replaces the default limit of the applied batches that the replica keeps for tails.
+    pub fn set_recent_bytes_max(&mut self, bytes_max: usize) {
+        self.state.recent.bytes_max = bytes_max;
+    }
+
     pub fn get_cursor_table(&mut self) -> &mut CursorTable {
         &mut self.tails.cursor_table
     }
@@ -72,7 +77,6 @@ impl<S: StateMachine> Replica<S> {
         outbox: &mut Outbox,
     ) -> io::Result<bool> {
         let applied_round = self.get_applied_order_point().round;
-        let is_lagging = !self.measure_lag().is_current();
         let Replica { stream, state, comparator, confirmer, tails, archiver, head, .. } = self;
         let mut has_work = false;
         if let Some(archiver) = archiver {
@@ -85,7 +89,6 @@ impl<S: StateMachine> Replica<S> {
             released: confirmer.get_released_position(),
             head: head.unwrap_or_default().position,
             has_apply_backlog: stream.has_ready_batches(),
-            is_lagging,
             archive: archiver.as_mut().map(|archiver| &mut archiver.link),
             get_queued_bytes: &|session| host.get_queued_bytes(session),
         };

@@ -56,10 +56,12 @@ impl<S: StateMachine> Replica<S> {
                     sample.map(Into::into).as_slice(),
                 );
             }
-            ReplicaMessage::HashesRequest { state_machine } if is_serving => {
+            ReplicaMessage::HashesRequest { state_machine, is_subscription } if is_serving => {
                 let standing = &mut self.comparator.standing;
-                self.confirmer.record_state_machine(source.node, &state_machine, standing);
-                self.confirmer.handle_request(now, (source, &state_machine), standing, outbox);
+                let is_peer =
+                    self.confirmer.record_state_machine(source.node, &state_machine, standing);
+                let request = (source, is_peer && is_subscription);
+                self.confirmer.handle_request(now, request, standing, outbox);
             }
             ReplicaMessage::Hashes { state_machine, origin, hashes } if is_serving => {
                 self.handle_peer_hashes(now, (source, origin), (&state_machine, &hashes), outbox);

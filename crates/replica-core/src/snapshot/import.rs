@@ -90,8 +90,8 @@ impl SnapshotImport {
     }
 
     /// Replaces all other snapshots by this one. Requires that it is of the order of `epoch`, and that independent processes
-    /// have computed it. Unless `is_index_replaced`, the history index keeps only its confirmed positions.
-    pub fn commit_snapshot(mut self, epoch: u64, is_index_replaced: bool) -> io::Result<()> {
+    /// have computed it. Unless `is_index_confirmed`, the history index keeps only its confirmed positions.
+    pub fn commit_snapshot(mut self, epoch: u64, is_index_confirmed: bool) -> io::Result<()> {
         self.write_chunks(self.unwritten_state.len())?;
         let (manifest, complete_block_count) =
             (self.manifest.clone(), self.manifest.result_block_count);
@@ -108,7 +108,7 @@ impl SnapshotImport {
         self.execute_task(DiskTask::Commit(snapshot, samples))?;
         // It follows the manifest, so that it never vouches for an earlier snapshot.
         let standing_file = &mut self.store.standing_file;
-        let index_detach_position = (!is_index_replaced).then_some(Position(0));
+        let index_detach_position = (!is_index_confirmed).then_some(Position(0));
         standing_file.store_standing(Standing {
             epoch,
             confirmed_position,

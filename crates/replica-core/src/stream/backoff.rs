@@ -18,8 +18,8 @@ pub(super) struct Backoff {
     pub timeout: Duration,
     timeout_min: Duration,
     changed_at: DetectorTime,
-    /// Whether most lanes lacked a named entry at the last poll.
-    is_lag_shared: bool,
+    /// Whether most lanes of the process lagged at the last poll.
+    pub is_lag_shared: bool,
 }
 
 impl Backoff {

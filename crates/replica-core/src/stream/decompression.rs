@@ -29,6 +29,11 @@ static HELPERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
     (spare_core_count > 0).then(|| builder.build().ok())?
 });
 
+/// Starts the helper threads, which otherwise start at their first use.
+pub fn start_decompression_helpers() {
+    LazyLock::force(&HELPERS);
+}
+
 /// A verified batch that the first thread to claim it decompresses.
 pub(super) struct LazyBatch {
     pub stored: StoredBatch,

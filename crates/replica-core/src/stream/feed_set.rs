@@ -129,6 +129,12 @@ impl FeedSet {
         self.routes.iter().all(|route| route[0].role == Role::Lane)
     }
 
+    /// Takes from `applied`, which has all lanes, whether the link of the process may be the limit. The lanes
+    /// of a forwarder have one source, so they lag together whatever the cause.
+    pub fn adopt_link_state(&mut self, applied: &FeedSet) {
+        self.sources.has_spare_bandwidth = !applied.sources.backoff.is_lag_shared;
+    }
+
     pub fn get_counters(&self) -> FeedCounters {
         self.sources.counters
     }
@@ -258,11 +264,11 @@ impl FeedSet {
         if time >= self.next_assignment {
             self.next_assignment = time + self.sources.round_duration / 2;
             let has_backlog = self.lanes.values().any(|feed| feed.has_backlog);
-            let lagging_count = self.iter_buffers().filter(|lane| lane.get_lag_count() > 0).count();
+            let lagging_count = self.lanes.values().filter(|feed| feed.is_lagging()).count();
             self.sources.backoff.poll_decay(
                 time,
                 has_backlog,
-                2 * lagging_count > self.lanes.len(),
+                2 * lagging_count > self.lanes.len() && !self.sources.has_spare_bandwidth,
             );
             self.sources.by_endpoint.values_mut().for_each(Source::cancel_probe);
             self.lanes.values_mut().for_each(|feed| feed.assign_ranges(time, &mut self.sources));

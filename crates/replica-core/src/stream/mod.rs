@@ -27,12 +27,14 @@ use lanecast_protocol::{
     StoredBatch, Summary, Timestamp,
 };
 
+pub use decompression::start_decompression_helpers;
 use decompression::{LazyBatch, ReadyQueue, decompress_batches};
 pub(crate) use feed_set::{FeedSet, StreamKind, StreamOptions};
 pub(crate) use lane_buffer::EntrySink;
 use lane_buffer::LaneBuffer;
 pub(crate) use lane_columns::LaneColumns;
-pub(crate) use range::{FAR_ENTRY_COUNT, LIVE_ENTRY_COUNT};
+pub(crate) use range::FAR_ENTRY_COUNT;
+pub use range::LIVE_ENTRY_COUNT;
 use trim_reports::TrimReports;
 
 /// Holds committed batches, each with the chain hash and the time of its entry.

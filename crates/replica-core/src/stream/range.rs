@@ -9,13 +9,13 @@ use super::lane_buffer::LaneBuffer;
 use super::source::{DetectorTime, Sources};
 
 /// A lane that lacks more committed entries than this has a backlog.
-pub(crate) const LIVE_ENTRY_COUNT: u64 = 40;
+pub const LIVE_ENTRY_COUNT: u64 = 40;
 /// A forwarder or a consumer that lacks more entries than this is replaying history.
 pub(crate) const FAR_ENTRY_COUNT: u64 = 64;
 /// The time over which the rate of a backlog is measured.
 const BACKLOG_WINDOW: Duration = Duration::from_millis(600);
 /// The entries by which the arrival of summaries makes a lag vary.
-const JITTER_ENTRY_COUNT: u64 = 2;
+pub(super) const JITTER_ENTRY_COUNT: u64 = 2;
 /// A source that delivers this many entries per round reduces its lag.
 const CATCH_UP_ENTRY_RATE: f64 = 1.125;
 

@@ -11,7 +11,10 @@ const MISS_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limits of `Failure::penalty`.
 const PENALTY_MIN: Duration = Duration::from_millis(200);
 const PENALTY_MAX: Duration = Duration::from_millis(3200);
-/// For this long, a failure doubles the next penalty.
+/// A forwarder that fails while it is in use at the head has delayed the consumer, unlike one that fails a
+/// trial. Its penalty grows by this factor, and up to this many times `PENALTY_MAX`.
+const DELAY_PENALTY_FACTOR: u32 = 8;
+/// For this long, and for any penalty beyond `PENALTY_MAX`, a failure raises the next penalty.
 const FAILURE_MEMORY: Duration = Duration::from_secs(16);
 /// The penalty in a backlog, in units of the stream's timeout. A longer timeout measures a rate better.
 const BACKLOG_PENALTY_FACTOR: u32 = 16;
@@ -27,6 +30,12 @@ struct Failure {
     backlog_penalty: Duration,
     /// The entries per round that it delivered.
     entry_rate: f64,
+}
+
+impl Failure {
+    fn is_remembered(&self, time: DetectorTime) -> bool {
+        time < self.time + FAILURE_MEMORY + self.penalty.saturating_sub(PENALTY_MAX)
+    }
 }
 
 pub(super) struct Candidate {
@@ -161,10 +170,29 @@ impl Route {
 
     /// Records that the lane has left `source`, which delivered `entry_rate` entries per round.
     pub fn record_failure(&mut self, source: Endpoint, entry_rate: f64, demand: Demand) {
+        let growth = match is_forwarder(source) && !demand.has_backlog {
+            true => (DELAY_PENALTY_FACTOR, DELAY_PENALTY_FACTOR * PENALTY_MAX),
+            false => (2, PENALTY_MAX),
+        };
+        self.raise_penalty(source, entry_rate, growth, demand);
+    }
+
+    pub fn record_failed_trial(&mut self, source: Endpoint, demand: Demand) {
+        self.raise_penalty(source, 0.0, (2, PENALTY_MAX), demand);
+    }
+
+    fn raise_penalty(
+        &mut self,
+        source: Endpoint,
+        entry_rate: f64,
+        (factor, penalty_max): (u32, Duration),
+        demand: Demand,
+    ) {
         let Some(Candidate { failure, .. }) = self.find_candidate(source) else { return };
-        let previous = failure.filter(|previous| demand.time < previous.time + FAILURE_MEMORY);
-        let penalty =
-            previous.map_or(PENALTY_MIN, |previous| PENALTY_MAX.min(2 * previous.penalty));
+        let previous = failure.filter(|previous| previous.is_remembered(demand.time));
+        let penalty = previous.map_or(PENALTY_MIN, |Failure { penalty, .. }| {
+            penalty_max.min(factor * penalty).max(penalty)
+        });
         let backlog_penalty =
             demand.sources.backoff.timeout * BACKLOG_PENALTY_FACTOR * u32::from(demand.has_backlog);
         *failure = Some(Failure { time: demand.time, penalty, backlog_penalty, entry_rate });
@@ -176,12 +204,18 @@ impl Route {
     }
 
     /// Returns the candidates that a lane with overdue entries may ask. While two forwarders answer,
-    /// those exclude the members, which cannot serve all consumers of a tree.
-    pub fn list_alternatives(&self, demand: Demand) -> &[Candidate] {
+    /// those exclude the members, which cannot serve all consumers of a tree. The exception is a forwarder
+    /// whose replica receives other lanes on time, once all forwarders but `current` have a penalty.
+    pub fn list_alternatives(&self, current: Endpoint, demand: Demand) -> &[Candidate] {
         let count = self.candidates.partition_point(|candidate| is_forwarder(candidate.source));
         let forwarders = &self.candidates[..count];
-        let usable_count = forwarders.iter().filter(|other| other.is_usable(demand)).count();
-        if usable_count >= 2 { forwarders } else { &self.candidates }
+        let mut usable = forwarders.iter().filter(|other| other.is_usable(demand));
+        let needs_members = usable.clone().count() < 2
+            || (demand.sources.has_spare_bandwidth
+                && usable.all(|other| {
+                    other.source == current || other.estimate_rate(demand).is_finite()
+                }));
+        if needs_members { &self.candidates } else { forwarders }
     }
 
     /// Returns whether `candidate` may do better than `current`, which delivers `entry_rate`. At
@@ -203,13 +237,18 @@ impl Route {
     }
 }
 
-/// Returns the first of `candidates` without a penalty, or else the one whose failure is oldest.
+/// Returns the first of `candidates` without a penalty, or else the one whose failure is oldest. At the head a
+/// forwarder's failure counts beyond its penalty, or a lane would alternate between two slow ones.
 pub(super) fn select_source<'a>(
     candidates: impl Iterator<Item = &'a Candidate>,
     demand: Demand,
 ) -> Option<Endpoint> {
     let best = candidates.min_by_key(|candidate| {
-        let failure = candidate.failure.filter(|_| candidate.estimate_rate(demand).is_finite());
+        let has_memory = is_forwarder(candidate.source) && !demand.has_backlog;
+        let failure = candidate.failure.filter(|failure| {
+            candidate.estimate_rate(demand).is_finite()
+                || (has_memory && failure.is_remembered(demand.time))
+        });
         failure.map(|failure| failure.time)
     });
     best.map(|candidate| candidate.source)

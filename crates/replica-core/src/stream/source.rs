@@ -44,6 +44,8 @@ pub(super) struct Sources {
     last_range_id: u32,
     pub backoff: Backoff,
     pub counters: FeedCounters,
+    /// Whether another stream of this process shows that its link is not the cause of a lag.
+    pub has_spare_bandwidth: bool,
 }
 
 impl Sources {
@@ -57,6 +59,7 @@ impl Sources {
             last_range_id: 0,
             backoff: Backoff::new(failure_timeout),
             counters: FeedCounters::default(),
+            has_spare_bandwidth: false,
         }
     }
 

@@ -20,7 +20,7 @@ pub(super) const CHUNK_BYTES: usize = 1 << 20;
 const INDEX_SEARCH_BYTES: usize = 256;
 /// The least size that a chunk counts as, which covers its cursor.
 const CHUNK_BYTES_MIN: usize = 4096;
-/// Tails that read a chunk within this time share one verification of it.
+/// Tails that read a whole chunk within this time share one verification of it.
 const VERIFICATION_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Where a batch of a chunk is from.
@@ -115,19 +115,28 @@ impl Chunk {
     }
 
     /// Call it before a tail reads the chunk: a peer's confirmation does not cover this copy of the transactions.
+    /// A reader of the index verifies only its own rows, in `visit_candidates`.
     ///
     /// # Panics
     /// If this process's memory has changed a batch or a result.
-    pub fn verify_contents(&mut self, now: Timestamp) {
-        if now >= self.next_verification {
+    pub fn verify_for_reader(&mut self, now: Timestamp, client_id: ClientId) {
+        if self.find_index(client_id).is_none() && now >= self.next_verification {
             self.next_verification = now + VERIFICATION_INTERVAL;
-            self.batches.iter().for_each(Batch::assert_intact);
-            assert!(
-                sum_results(&self.results) == self.result_sum,
-                "the results at positions={:?} are corrupt in this process's memory",
-                self.get_positions()
-            );
+            self.assert_intact();
         }
+    }
+
+    fn assert_intact(&self) {
+        self.batches.iter().for_each(Batch::assert_intact);
+        assert!(
+            sum_results(&self.results) == self.result_sum,
+            "the results at positions={:?} are corrupt in this process's memory",
+            self.get_positions()
+        );
+    }
+
+    fn find_index(&self, client_id: ClientId) -> Option<&ReaderIndex> {
+        self.index.as_ref().filter(|_| !client_id.may_read_all())
     }
 
     pub fn find_time(&self, position: Position) -> Option<CommitTime> {
@@ -140,6 +149,8 @@ impl Chunk {
             return 0;
         }
         self.index = Some(ReaderIndex::new(&self.batches, &self.results, state_machine));
+        // This confirms the rows from which the index has computed its checksums.
+        self.assert_intact();
         self.byte_count
     }
 
@@ -161,7 +172,7 @@ impl Chunk {
             visit(position, transaction, self.results[row_index as usize])
                 .map_break(|()| Position(position.0 + 1))
         };
-        let flow = match self.index.as_ref().filter(|_| !client_id.may_read_all()) {
+        let flow = match self.find_index(client_id) {
             Some(index) => {
                 index.iter_rows(client_id, first_row_index).try_for_each(|(row_index, location)| {
                     let origin = &self.origins[location.batch_index as usize];
@@ -170,6 +181,11 @@ impl Chunk {
                     }
                     let batch = &self.batches[location.batch_index as usize];
                     let transaction = batch.get_transaction_at(location.byte_offset as usize);
+                    assert!(
+                        location.matches_row(transaction, self.results[row_index as usize]),
+                        "the row at position={} is corrupt in this process's memory",
+                        origin.get_position(row_index)
+                    );
                     visit_row(origin, row_index, transaction)
                 })
             }
@@ -194,5 +210,39 @@ impl Chunk {
                 rows.start + (position.0 - first_position.0).min(rows.len() as u64) as u32
             },
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_ledger::Ledger;
+
+    use super::*;
+
+    fn build_batch(payload: &[u8]) -> Batch {
+        Batch::from_iter([Transaction { client_id: ClientId(1), id: b"id", payload }])
+    }
+
+    /// Indexes a chunk of one row, changes it, and reads it as the row's bank.
+    fn read_changed_row(change: fn(&mut Chunk)) {
+        let mut chunk = Chunk::new(Position(7), None);
+        let results = BatchResults { codes: vec![ResultCode::SUCCESS], time: None };
+        chunk.push_batch((Position(7), None), build_batch(b"a"), &results);
+        chunk.build_index(&Ledger::default());
+        change(&mut chunk);
+        chunk.verify_for_reader(Timestamp(0), ClientId(1));
+        chunk.visit_candidates((ClientId(1), None), Position(7), |_, _, _| ControlFlow::Break(()));
+    }
+
+    #[test]
+    #[should_panic(expected = "position=7 is corrupt in this process's memory")]
+    fn payload_that_changes_after_the_index_stops_the_process() {
+        read_changed_row(|chunk| chunk.batches[0] = build_batch(b"b"));
+    }
+
+    #[test]
+    #[should_panic(expected = "position=7 is corrupt in this process's memory")]
+    fn result_that_changes_after_the_index_stops_the_process() {
+        read_changed_row(|chunk| chunk.results[0] = ResultCode(1));
     }
 }

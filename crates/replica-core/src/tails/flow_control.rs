@@ -22,12 +22,17 @@ pub(super) struct FlowControl {
     blocked_since: Option<Timestamp>,
     last_ping_at: Option<Timestamp>,
     is_ping_unanswered: bool,
-    pong_delay: Duration,
+    /// The delay of the last pong, unless there was none.
+    pong_delay: Option<Duration>,
 }
 
 impl FlowControl {
     pub fn is_blocked(&self) -> bool {
         self.blocked_since.is_some()
+    }
+
+    pub fn has_answered_ping(&self) -> bool {
+        self.pong_delay.is_some()
     }
 
     /// Returns for how long the client has shown no sign of reading what it was sent.
@@ -36,12 +41,13 @@ impl FlowControl {
         since.map_or(Duration::ZERO, |since| now.duration_since(since))
     }
 
-    /// Decides whether the tail is blocked in this pass.
-    pub fn update_state(&mut self, now: Timestamp, queued_bytes: usize, is_in_history: bool) {
+    /// Decides whether the tail is blocked in this pass. A late pong counts only if it `needs_pongs`.
+    pub fn update_state(&mut self, now: Timestamp, queued_bytes: usize, needs_pongs: bool) {
         let is_draining = queued_bytes < std::mem::replace(&mut self.queued_bytes, queued_bytes);
-        let is_overdue = |sent_at| now >= sent_at + PONG_TIMEOUT + self.pong_delay;
+        let is_overdue =
+            |sent_at| now >= sent_at + PONG_TIMEOUT + self.pong_delay.unwrap_or_default();
         let is_blocked = queued_bytes > 0
-            || (is_in_history && self.get_unanswered_ping_time().is_some_and(is_overdue));
+            || (needs_pongs && self.get_unanswered_ping_time().is_some_and(is_overdue));
         let since = self.blocked_since.filter(|_| !is_draining).unwrap_or(now);
         self.blocked_since = is_blocked.then_some(since);
     }
@@ -59,7 +65,7 @@ impl FlowControl {
 
     pub fn handle_pong(&mut self, now: Timestamp) {
         if let Some(sent_at) = self.get_unanswered_ping_time() {
-            self.pong_delay = now.duration_since(sent_at).min(PONG_DELAY_MAX);
+            self.pong_delay = Some(now.duration_since(sent_at).min(PONG_DELAY_MAX));
             self.is_ping_unanswered = false;
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! A small frame costs a write and a wake-up of its reader, whatever it holds. All tails share one
 //! rate of small frames: a few tails get their rows at once, and many get them in turn, in larger
-//! frames. See `journal/subscribers.md`.
+//! frames. A client that merges shards needs a frame of each, so such a frame counts once per shard. See
+//! `journal/subscribers.md` and `journal/subscribers-at-peak.md`.
 
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ const BACKLOG_FRAME_INTERVAL: Duration = Duration::from_micros(500);
 /// A frame of this size leaves at once.
 pub(super) const LARGE_FRAME_BYTES: usize = 64 << 10;
 /// The longest interval between frames. A client replaces a replica after four silent intervals.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// The interval before a frame that only advances `end`: this much per tail, and at least the minimum.
 const PROGRESS_INTERVAL_PER_TAIL: Duration = Duration::from_millis(1);
 const PROGRESS_INTERVAL_MIN: Duration = Duration::from_millis(10);
@@ -62,6 +63,7 @@ impl FramePacer {
         }
         let interval =
             if self.has_apply_backlog { BACKLOG_FRAME_INTERVAL } else { SMALL_FRAME_INTERVAL };
+        let interval = interval * tail.shard.map_or(1, |shard| u32::from(shard.count));
         let unused_duration = now.duration_since(self.spent_until);
         self.spent_until =
             self.spent_until + unused_duration.saturating_sub(BURST_DURATION) + interval;

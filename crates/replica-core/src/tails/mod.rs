@@ -4,8 +4,10 @@
 //! history. What the replica fetches, indexes and holds does not grow with the number of tails.
 
 mod chunk;
+mod chunk_reader;
 mod flow_control;
 mod frame_pacer;
+mod lag_detector;
 mod live_chunks;
 mod reader_index;
 mod repair_scan;
@@ -14,7 +16,7 @@ mod scan_scheduler;
 mod scan_source;
 mod tail;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::sync::Arc;
@@ -31,20 +33,23 @@ use crate::archiver::ArchiveLink;
 use crate::cursor_table::CursorTable;
 use crate::history::{HistoryReader, HistorySource};
 use crate::stream::{LaneColumns, StreamCursor};
+use chunk_reader::{ChunkReader, TURN_BYTES};
 use flow_control::LIVE_PING_INTERVAL;
-use frame_pacer::{FrameDecision, FramePacer, LARGE_FRAME_BYTES};
+use frame_pacer::{FrameDecision, FramePacer, HEARTBEAT_INTERVAL, LARGE_FRAME_BYTES};
+use lag_detector::LagDetector;
 use live_chunks::LiveChunks;
 pub(crate) use repair_scan::RepairScan;
 use scan_scheduler::ScanScheduler;
 use scan_source::{HistoryContext, ScanSource};
-use tail::{Tail, TailFailure};
+use tail::Tail;
 
 const TAIL_COUNT_MAX: usize = 1024;
 const CLIENT_TAIL_COUNT_MAX: usize = 8;
-/// With fewer banks reading, each one scans a chunk itself.
-const INDEXED_READER_COUNT_MIN: usize = 3;
-/// What all tails together scan between two apply passes, plus at most one chunk.
+/// What all tails together scan between two apply passes, plus at most one turn.
 const SCAN_BYTES_MAX: usize = 4 << 20;
+/// The same on a shard's replica that has rounds to apply. Tails that catch up would otherwise make it lag, which
+/// ends all of its tails.
+const BACKLOG_SCAN_BYTES_MAX: usize = 3 << 19;
 /// A frame may have this size divided by the number of blocked tails, each of which holds one.
 const TOTAL_FRAME_BYTES: usize = 16 << 20;
 const FRAME_BYTES_MAX: usize = 512 << 10;
@@ -55,8 +60,7 @@ const HISTORY_CREDIT_BYTES: usize = 16 << 20;
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for a tail that waits for a block of the archive, or for its turn to have a scan.
 const HISTORY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// A replica that is behind the head ends a live tail of a shard once that is this old, since it delays the
-/// client's other shards too. If all replicas lag, the tail still advances between its moves.
+/// A lagging replica ends a shard's tail that has kept up with it once that is this old. Each move costs a handshake.
 const LAGGING_SHARD_TIMEOUT: Duration = STALL_TIMEOUT.saturating_mul(2);
 /// A session whose client reads nothing for this long is closed. Its client resumes on a new one.
 const UNREAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -70,8 +74,6 @@ pub(crate) struct TailContext<'a, S> {
     /// The end of the order, as far as the replica knows.
     pub head: Position,
     pub has_apply_backlog: bool,
-    /// Whether the replica is over a second behind `head`.
-    pub is_lagging: bool,
     pub archive: Option<&'a mut ArchiveLink>,
     pub get_queued_bytes: &'a dyn Fn(SessionId) -> usize,
 }
@@ -83,10 +85,13 @@ pub(crate) struct TailSet {
     pub result_scan: Option<RepairScan>,
     pub index_scan: Option<RepairScan>,
     lane_count: usize,
+    /// The shards that have replicas of their own, unless this is one.
+    foreign_shards: BTreeSet<TailShard>,
     tails: BTreeMap<SessionId, Tail>,
     live_chunks: LiveChunks,
     scans: ScanScheduler,
     frame_pacer: FramePacer,
+    lag_detector: LagDetector,
     /// The sessions with which the next pass starts to read and to send, so that all get a share.
     next_reader: SessionId,
     next_sender: SessionId,
@@ -100,7 +105,9 @@ impl TailSet {
     /// Creates a set whose stream IDs follow `last_stream_id`.
     pub fn new(config: Arc<ClusterConfig>, node: NodeConfig, last_stream_id: u64) -> TailSet {
         let lane_count = config.lanes.len();
+        let shards = config.nodes.iter().filter_map(|peer| peer.tail_shard);
         TailSet {
+            foreign_shards: shards.filter(|&shard| Some(shard) != node.tail_shard).collect(),
             history_source: HistorySource::new(config, node, last_stream_id, HISTORY_CREDIT_BYTES),
             cursor_table: CursorTable::new(StreamCursor::new(lane_count)),
             result_scan: None,
@@ -110,6 +117,7 @@ impl TailSet {
             live_chunks: LiveChunks::default(),
             scans: ScanScheduler::default(),
             frame_pacer: FramePacer::default(),
+            lag_detector: LagDetector::default(),
             next_reader: SessionId(0),
             next_sender: SessionId(0),
             applied_round: Round(0),
@@ -250,7 +258,12 @@ impl TailSet {
         let TailContext { state, applied_round, released, head, archive, get_queued_bytes, .. } =
             context;
         self.frame_pacer.has_apply_backlog = context.has_apply_backlog;
-        let is_lagging = context.is_lagging;
+        if let Some(earlier_released) = self.lag_detector.detect_lag(now, head, released) {
+            self.end_shard_tails(now, earlier_released, released, head);
+        }
+        let reading_tails =
+            self.tails.values().filter(|tail| tail.flow_control.has_answered_ping());
+        state.recent.pin_positions(reading_tails.map(Tail::get_position));
         state.recent.resize_window(now, applied_round, now < self.subscribed_until);
         let (recent_start, applied) = (state.get_recent_start(), state.get_position());
         self.live_chunks.evict_chunks(recent_start);
@@ -267,16 +280,11 @@ impl TailSet {
                 history_tails.push(tail);
             } else {
                 counts.live_banks += is_reading_bank;
-                if is_lagging
-                    && tail.shard.is_some()
-                    && now >= tail.opened_at + LAGGING_SHARD_TIMEOUT
-                {
-                    let message =
-                        format!("the replica lags at position={applied}, below head={head}");
-                    tail.failure.get_or_insert((ErrorKind::Unavailable, message));
-                }
                 // A tail between `applied` and `head` would be served sooner by another replica.
-                if has_new_round && (position == applied || position >= head) {
+                // One below `released` only waits for its turn.
+                if position < released
+                    || (has_new_round && (position == applied || position >= head))
+                {
                     tail.record_progress(now, None);
                 }
             }
@@ -298,6 +306,33 @@ impl TailSet {
         Ok(has_new_chunks || has_unread_chunks)
     }
 
+    /// Ends the tails of shards, because this replica lags and so delays their clients' other shards too. If all
+    /// replicas lag, a tail still advances between its moves, on those that are not behind it.
+    fn end_shard_tails(
+        &mut self,
+        now: Timestamp,
+        earlier_released: Position,
+        released: Position,
+        head: Position,
+    ) {
+        for tail in self.tails.values_mut() {
+            let Some(shard) = tail.shard else { continue };
+            let position = tail.get_position();
+            let age_max = if (earlier_released..=released).contains(&position) {
+                LAGGING_SHARD_TIMEOUT
+            } else if position > released || self.foreign_shards.contains(&shard) {
+                HEARTBEAT_INTERVAL
+            } else {
+                // A tail that catches up would gain nothing on a peer, whose window may lack its position.
+                continue;
+            };
+            if now >= tail.opened_at + age_max {
+                let message = format!("the replica lags at position={released}, below head={head}");
+                tail.failure.get_or_insert((ErrorKind::Unavailable, message));
+            }
+        }
+    }
+
     /// Fills the tails' frames in turn. Returns whether a limit has left a chunk unread.
     fn read_chunks(
         &mut self,
@@ -306,47 +341,32 @@ impl TailSet {
         released: Position,
         counts: TailCounts,
     ) -> io::Result<bool> {
-        let recent_start = state.get_recent_start();
         let frame_bytes_max =
             (TOTAL_FRAME_BYTES / counts.blocked.max(1)).clamp(LARGE_FRAME_BYTES, FRAME_BYTES_MAX);
-        let (mut scanned_bytes, mut has_work) = (0, false);
-        for sessions in list_rotation(self.next_reader) {
-            for (&session, tail) in self.tails.range_mut(sessions) {
-                while !tail.is_blocked() && tail.get_position() < released {
-                    if scanned_bytes >= SCAN_BYTES_MAX {
+        let has_backlog = self.frame_pacer.has_apply_backlog && state.columns.shard.is_some();
+        let mut budget_bytes = if has_backlog { BACKLOG_SCAN_BYTES_MAX } else { SCAN_BYTES_MAX };
+        let (live_chunks, scans) = (&mut self.live_chunks, &mut self.scans);
+        let mut reader =
+            ChunkReader { now, state, live_chunks, scans, released, counts, frame_bytes_max };
+        loop {
+            let (mut has_long_turn, mut has_full_frame) = (false, false);
+            for sessions in list_rotation(self.next_reader) {
+                for (&session, tail) in self.tails.range_mut(sessions) {
+                    let scanned_bytes = reader.run_turn(tail)?;
+                    has_long_turn |= scanned_bytes >= TURN_BYTES;
+                    has_full_frame |=
+                        !tail.is_blocked() && tail.get_frame_bytes() >= frame_bytes_max;
+                    budget_bytes = budget_bytes.saturating_sub(scanned_bytes);
+                    if budget_bytes == 0 {
+                        self.next_reader = SessionId(session.0 + 1);
                         return Ok(true);
                     }
-                    if tail.get_frame_bytes() >= frame_bytes_max {
-                        has_work = true;
-                        break;
-                    }
-                    let position = tail.get_position();
-                    let (chunk, bank_count) = if position < recent_start {
-                        let Some(chunk) = self.scans.find_chunk(position) else { break };
-                        (chunk, counts.history_banks)
-                    } else if let Some(chunk) =
-                        self.live_chunks.get_or_build_chunk(position..released, state)?
-                    {
-                        (chunk, counts.live_banks)
-                    } else {
-                        let failure = TailFailure::from_missing_results(position..released);
-                        tail.failure = Some((failure.kind, failure.message));
-                        break;
-                    };
-                    if chunk.get_positions().end > released {
-                        break;
-                    }
-                    chunk.verify_contents(now);
-                    if bank_count >= INDEXED_READER_COUNT_MIN {
-                        scanned_bytes += chunk.build_index(&state.state_machine);
-                    }
-                    scanned_bytes +=
-                        tail.read_chunk(now, chunk, frame_bytes_max, &state.state_machine);
-                    self.next_reader = SessionId(session.0 + 1);
                 }
             }
+            if !has_long_turn {
+                return Ok(has_full_frame);
+            }
         }
-        Ok(has_work)
     }
 
     fn send_frames(

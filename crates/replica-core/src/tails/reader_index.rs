@@ -4,16 +4,24 @@
 //! the stream and not with their number. It is a hash table whose chains ascend by row, and is built
 //! without sorting.
 
-use lanecast_protocol::{Batch, ClientId, ResultCode, StateMachine};
+use lanecast_protocol::{Batch, ClientId, RecordChecksum, ResultCode, StateMachine, Transaction};
 
 const BUCKET_COUNT_MAX: usize = 4096;
 const END_OF_CHAIN: u32 = u32::MAX;
 
-/// Where a transaction's record is in its chunk.
+/// Where a transaction's record is in its chunk, and what it held when the index was built.
 #[derive(Clone, Copy)]
 pub(super) struct RowLocation {
     pub batch_index: u32,
     pub byte_offset: u32,
+    checksum: RecordChecksum,
+    result: ResultCode,
+}
+
+impl RowLocation {
+    pub fn matches_row(&self, transaction: Transaction<'_>, result: ResultCode) -> bool {
+        (self.checksum, self.result) == (RecordChecksum::from_transaction(transaction), result)
+    }
 }
 
 /// A row that `client_id` may be allowed to read.
@@ -45,15 +53,11 @@ impl ReaderIndex {
         for (batch, batch_index) in batches.iter().zip(0..) {
             let mut byte_offset = 0;
             for transaction in batch.iter() {
-                let row_index = locations.len() as u32;
+                let (row_index, result) = (locations.len() as u32, results[locations.len()]);
                 readers.clear();
                 // No bank reads a control record.
                 if transaction.is_control_record()
-                    || state_machine.list_readers(
-                        transaction,
-                        results[locations.len()],
-                        &mut readers,
-                    )
+                    || state_machine.list_readers(transaction, result, &mut readers)
                 {
                     let build_candidate =
                         |&client_id| Candidate { client_id, row_index, next_index: END_OF_CHAIN };
@@ -61,7 +65,8 @@ impl ReaderIndex {
                 } else {
                     unlisted_rows.push(row_index);
                 }
-                locations.push(RowLocation { batch_index, byte_offset });
+                let checksum = RecordChecksum::from_transaction(transaction);
+                locations.push(RowLocation { batch_index, byte_offset, checksum, result });
                 byte_offset += transaction.get_record_bytes() as u32;
             }
         }

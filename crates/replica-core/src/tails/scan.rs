@@ -19,6 +19,9 @@ use crate::stream::StreamCursor;
 
 /// The chunks that a scan keeps for tails that are slightly behind the first.
 const WINDOW_BYTES: usize = 8 << 20;
+/// On a shard's replica, it is this fraction of the recent batches' limit: a large bank that waits for another
+/// shard fills its socket, and would otherwise lose its scan each time.
+const SHARD_WINDOW_DIVISOR: usize = 32;
 
 pub(super) struct Scan {
     pub source: ScanSource,
@@ -71,13 +74,16 @@ impl Scan {
 
     /// Evicts the chunks beyond the window's size that end at or before `needed_position`. Returns
     /// whether there is space for another.
-    pub fn evict_chunks(&mut self, needed_position: Position) -> bool {
+    pub fn evict_chunks<S>(&mut self, needed_position: Position, state: &AppliedState<S>) -> bool {
+        let shard_bytes =
+            state.columns.shard.map(|_| state.recent.bytes_max / SHARD_WINDOW_DIVISOR);
+        let bytes_max = shard_bytes.unwrap_or(0).max(WINDOW_BYTES);
         while let Some(evicted) = self.chunks.pop_front_if(|first| {
-            self.window_bytes > WINDOW_BYTES && first.get_positions().end <= needed_position
+            self.window_bytes > bytes_max && first.get_positions().end <= needed_position
         }) {
             self.window_bytes -= evicted.get_byte_count();
         }
-        self.window_bytes <= WINDOW_BYTES
+        self.window_bytes <= bytes_max
     }
 
     /// Opens or replaces the source, and sends its requests.

@@ -260,7 +260,10 @@ impl ScanScheduler {
                 && scheduled.balance_bytes < 0
                 && scheduled.advanced_at.is_some_and(|time| now < time + ACTIVE_DURATION);
             let scan = &mut scheduled.scan;
-            if highest < scan.get_next_position() || is_throttled || !scan.evict_chunks(lowest) {
+            if highest < scan.get_next_position()
+                || is_throttled
+                || !scan.evict_chunks(lowest, state)
+            {
                 continue;
             }
             let Some(read_bytes) = scan.read_chunk(state, applied_round)? else {

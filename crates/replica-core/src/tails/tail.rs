@@ -116,7 +116,10 @@ impl Tail {
         if self.is_blocked() {
             self.progress_at = now;
         }
-        self.flow_control.update_state(now, queued_bytes, is_in_history);
+        // A client that merges shards answers no ping while it waits for another one. If that blocked its tails,
+        // each would lose its scan, and no two shards would serve the client at the same time.
+        let is_merged = self.shard.is_some() && self.flow_control.has_answered_ping();
+        self.flow_control.update_state(now, queued_bytes, is_in_history && !is_merged);
     }
 
     /// Records that the tail or its source has advanced, to `cursor` if that is given.

@@ -13,6 +13,7 @@ mod recovery_probe;
 mod result_repair;
 mod result_scrub;
 mod sessions;
+mod shard_tails;
 mod shared_history;
 mod source;
 mod unconfirmed_state;

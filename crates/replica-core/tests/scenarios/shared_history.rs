@@ -22,12 +22,12 @@ fn count_stream_bytes(cluster: &Cluster) -> usize {
 }
 
 /// Returns what the sources have sent besides the applied stream.
-fn count_history_bytes(cluster: &Cluster) -> usize {
+pub fn count_history_bytes(cluster: &Cluster) -> usize {
     let sent_bytes: usize = cluster.sources.iter().map(|source| source.sent_bytes).sum();
     sent_bytes.saturating_sub(count_stream_bytes(cluster))
 }
 
-fn find_end(cluster: &Cluster, session: SessionId) -> Position {
+pub fn find_end(cluster: &Cluster, session: SessionId) -> Position {
     let mut frames = cluster.responses.get(&session).into_iter().flatten().rev();
     let end = frames.find_map(|frame| match frame {
         Response::Transactions { end, .. } => Some(*end),
@@ -38,7 +38,7 @@ fn find_end(cluster: &Cluster, session: SessionId) -> Position {
 
 /// Runs idle rounds until all `sessions` are at the head, and returns the duration in ms.
 #[track_caller]
-fn wait_until_current(cluster: &mut Cluster, sessions: &[SessionId]) -> u64 {
+pub fn wait_until_current(cluster: &mut Cluster, sessions: &[SessionId]) -> u64 {
     let start_ms = cluster.now_ms;
     cluster.is_idle = true;
     while sessions.iter().any(|&session| find_end(cluster, session) < cluster.get_head()) {
@@ -126,6 +126,48 @@ fn subscribers_resume_from_memory_after_a_failover_at_a_high_rate() {
     let session = start_tail(&mut cluster, 9, ClientId(1), from);
     wait_until_current(&mut cluster, &[session]);
     assert!(count_history_bytes(&cluster) > 32 << 20);
+}
+
+#[test]
+fn subscriber_that_stops_reading_continues_from_memory() {
+    let mut cluster = run_subscribed_load(true);
+    cluster.host.queued_bytes.insert(SessionId(0), 1);
+    // 4 s of the cluster's 8 ms rounds, which is twice the window.
+    cluster.run_rounds(500);
+    cluster.host.queued_bytes.clear();
+    wait_until_current(&mut cluster, &[SessionId(0)]);
+    assert_eq!(cluster.replica.build_status().tails.started_scan_count, 0);
+    assert_complete_tail(&mut cluster, SessionId(0), ClientId(9), 0);
+}
+
+#[test]
+fn batches_for_a_stopped_subscriber_stay_within_the_limit() {
+    let (mut cluster, bytes_max) = (run_subscribed_load(true), 100 << 20);
+    cluster.replica.set_recent_bytes_max(bytes_max);
+    cluster.host.queued_bytes.insert(SessionId(0), 1);
+    cluster.run_rounds(500);
+    let recent_bytes = cluster.replica.build_status().tails.recent_bytes as usize;
+    assert!(recent_bytes.abs_diff(bytes_max) < 1 << 20, "recent_bytes={recent_bytes}");
+    cluster.host.queued_bytes.clear();
+    wait_until_current(&mut cluster, &[SessionId(0)]);
+    assert_complete_tail(&mut cluster, SessionId(0), ClientId(9), 0);
+}
+
+/// History gets 0.7 times the live rate, so a scan reaches the recent batches only if their start stands still.
+#[test]
+fn tail_reaches_the_head_although_history_is_slower_than_the_order() {
+    let mut cluster = build_history(30, 0);
+    cluster.remove_remote_members();
+    cluster.run_rounds(500);
+    cluster.sources[NEAR].history_turn = Some((0, LaneId(0)));
+    let session = start_tail(&mut cluster, 1, ClientId(9), 0);
+    let deadline_ms = cluster.now_ms + 5000;
+    while find_end(&cluster, session).0 + 500 < cluster.get_head().0 {
+        assert!(cluster.now_ms < deadline_ms, "{:?}", cluster.replica.build_status().tails);
+        cluster.complete_round();
+        cluster.advance_time(2);
+    }
+    assert_eq!(cluster.replica.build_status().tails.started_scan_count, 1);
 }
 
 #[test]

@@ -120,7 +120,7 @@ impl Cluster {
             };
             assert!(complete_operation(store.commit_checkpoint(cluster_id, &checkpoint)).unwrap());
         }
-        let outcome = complete_operation(store.prune_history(cluster_id, |_| true)).unwrap();
+        let outcome = complete_operation(store.prune_history(cluster_id, false, |_| true)).unwrap();
         outcome.start.expect("the archive has a transaction").position
     }
 

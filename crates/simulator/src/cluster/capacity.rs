@@ -9,6 +9,7 @@ use lanecast_protocol::{
     Channel, Endpoint, Input, Message, NodeId, NodeMessage, Request, Role, SessionId, Timestamp,
 };
 
+use super::tunnel::{Tunnel, TunnelQueue};
 use super::{Cluster, NodeState, to_index};
 use crate::Envelope;
 use crate::fair_queue::FairQueue;
@@ -28,6 +29,9 @@ pub struct NodeLimits {
     pub disk_bytes_per_s: Option<u64>,
     /// The messages to other nodes. Responses to clients are not limited.
     pub egress_bytes_per_s: Option<u64>,
+    /// All traffic to and from other machines, that of clients included.
+    pub egress_tunnel: Option<Tunnel>,
+    pub ingress_tunnel: Option<Tunnel>,
 }
 
 /// Recurring pauses, as under steal time. Each field holds the bounds of a uniform distribution.
@@ -50,6 +54,8 @@ pub(super) struct NodeCapacity {
     limits: NodeLimits,
     /// Each message with the extra delay that a filter gave it.
     egress_queue: FairQueue<(Role, Endpoint, Channel), (Envelope, Duration)>,
+    /// Indexed by whether the direction is the ingress.
+    tunnel_queues: [TunnelQueue; 2],
     stutter_timer: Option<Timestamp>,
     is_stopped_by_stutter: bool,
 }
@@ -193,7 +199,43 @@ impl Cluster {
         self.start_egress_turn(node);
     }
 
-    fn pass_to_network(&mut self, delayed: (Envelope, Duration)) {
+    /// Queues a message between `endpoint` and `peer` in the tunnel of that endpoint's machine.
+    /// Returns its delay, if the machine has one in that direction.
+    pub(super) fn pass_tunnel(
+        &mut self,
+        (endpoint, peer): (Endpoint, Source),
+        is_ingress: bool,
+        count_bytes: impl FnOnce() -> usize,
+    ) -> Option<Duration> {
+        let NodeCapacity { limits, tunnel_queues, .. } =
+            &mut self.nodes[to_index(endpoint.node)].capacity;
+        let tunnel = if is_ingress { limits.ingress_tunnel } else { limits.egress_tunnel }?;
+        if matches!(peer, Source::Node(peer, _) if peer.node == endpoint.node) {
+            return None;
+        }
+        let (now, message) = (self.scheduler.get_time(), ((peer, endpoint.role), count_bytes()));
+        let queue = &mut tunnel_queues[usize::from(is_ingress)];
+        Some(queue.push_message(now, tunnel, message, &mut self.random))
+    }
+
+    /// Passes a message from the network through the ingress tunnel of its destination.
+    pub(super) fn receive_message(&mut self, mut envelope: Envelope, start_count: Option<u32>) {
+        let Envelope { source, destination, ref mut message, .. } = envelope;
+        let connection = (destination, Source::Node(source, message.get_channel()));
+        match self.pass_tunnel(connection, true, || count_message_bytes(message) - OVERHEAD_BYTES) {
+            Some(delay) => {
+                let time = self.scheduler.get_time() + delay;
+                self.scheduler.schedule_event(time, Event::TunnelExit { envelope, start_count });
+            }
+            None => self.deliver_message(envelope, start_count),
+        }
+    }
+
+    fn pass_to_network(&mut self, mut delayed: (Envelope, Duration)) {
+        let Envelope { source, destination, ref mut message, .. } = delayed.0;
+        let connection = (source, Source::Node(destination, message.get_channel()));
+        let count_bytes = || count_message_bytes(message) - OVERHEAD_BYTES;
+        delayed.1 += self.pass_tunnel(connection, false, count_bytes).unwrap_or_default();
         let start_count = self.nodes[to_index(delayed.0.destination.node)].start_count;
         self.network.transmit_message(delayed, start_count, &mut self.scheduler, &mut self.random);
     }

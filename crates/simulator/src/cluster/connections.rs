@@ -6,6 +6,7 @@ use std::time::Duration;
 use lanecast_client_core::GatewayIndex;
 use lanecast_protocol::{Endpoint, Input, NodeId, Request, Response, SessionId, Timestamp};
 
+use super::capacity::Source;
 use super::{ClientHandle, Cluster, NodeState, to_index};
 use crate::Host;
 use crate::scheduler::Event;
@@ -139,6 +140,13 @@ impl Cluster {
     }
 
     fn send_frame(&mut self, index: usize, direction: Direction, frame: Frame) {
+        // A request takes its turn in the ingress tunnel when it is sent, not when it arrives.
+        let ends = (self.connections[index].endpoint, Source::Session(SessionId(index as u64)));
+        let tunnel_delay =
+            self.pass_tunnel(ends, direction == Direction::ToGateway, || match &frame {
+                Frame::Request(Request::CheckedSubmit { batch, .. }) => batch.as_bytes().len(),
+                _ => 0,
+            });
         let connection = &mut self.connections[index];
         let (source, destination) = connection.get_hosts(direction);
         if let Frame::Handshake | Frame::Close = frame {
@@ -147,7 +155,7 @@ impl Cluster {
         // The handshakes of TCP and TLS take two round trips.
         let trip_count = if matches!(frame, Frame::Handshake) { 2 } else { 1 };
         let delay = self.network.get_delay(source, destination) * trip_count;
-        let arrival = self.scheduler.get_time() + delay;
+        let arrival = self.scheduler.get_time() + delay + tunnel_delay.unwrap_or_default();
         let stream = &mut connection.streams[direction as usize];
         stream.frames.push_back((arrival, frame));
         if !std::mem::replace(&mut stream.is_scheduled, true) {

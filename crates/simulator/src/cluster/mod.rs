@@ -22,6 +22,7 @@ mod replica_role;
 mod revisions;
 mod roles;
 mod tails;
+mod tunnel;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -47,6 +48,7 @@ use processes::Node;
 pub use processes::{NodeState, WALL_CLOCK_ORIGIN};
 pub use raw_sessions::RawSessionId;
 pub use tails::{TailId, TailState};
+pub use tunnel::Tunnel;
 
 /// A healthy cluster starts within this time.
 const START_TIMEOUT: Duration = Duration::from_secs(5);
@@ -190,7 +192,10 @@ impl Cluster {
     fn handle_event(&mut self, event: Event) {
         trace::set_context(self.scheduler.get_time(), None);
         match event {
-            Event::Message { envelope, start_count } => self.deliver_message(envelope, start_count),
+            Event::Message { envelope, start_count } => self.receive_message(envelope, start_count),
+            Event::TunnelExit { envelope, start_count } => {
+                self.deliver_message(envelope, start_count);
+            }
             Event::RoleTimer(endpoint) => self.handle_role_timer(endpoint),
             Event::DiskWork(node) => self.run_disk_workers(node),
             Event::Restart { node, start_count } => self.handle_restart(node, start_count),

@@ -3,7 +3,7 @@
 use hashbrown::{HashMap, HashSet};
 use lanecast_protocol::{
     AdmissionResult, Batch, BusinessDate, ClientId, Endpoint, Entry, GatewayMessage, IdExpiry,
-    IdPolicy, IdTime, LaneId, LaneMessage, NodeId, NodeMessage, Refusal,
+    IdPolicy, IdTime, LaneId, LaneMessage, NodeId, NodeMessage, Refusal, Role,
 };
 
 use super::Oracle;
@@ -126,7 +126,7 @@ impl Oracle {
     ) {
         match message {
             NodeMessage::Lane(LaneMessage::Forward { request_id, lanes, batch, .. })
-                if !self.horizons.requested.is_empty() =>
+                if source.role == Role::Gateway && !self.horizons.requested.is_empty() =>
             {
                 let request = (lanes.clone(), batch.clone());
                 self.horizons.forwards.insert((source.node, *request_id), request);

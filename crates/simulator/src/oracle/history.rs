@@ -29,6 +29,7 @@ impl Oracle {
                 AppliedBatch {
                     first_position,
                     time,
+                    lane: archived.lane,
                     batch,
                     is_whole: true,
                     unjoined: None,

@@ -300,7 +300,7 @@ fn flip_bit(injector: &mut FaultInjector<'_>, node: NodeId) {
 
 /// The node rebuilds the index from its log, and copies the IDs of trimmed entries from a peer.
 fn discard_id_index(injector: &mut FaultInjector<'_>, node: NodeId) {
-    if injector.try_lose_data(node) {
+    if injector.try_lose_ids(node) {
         injector.cluster.discard_id_index(node);
         schedule_start(injector, node);
     }

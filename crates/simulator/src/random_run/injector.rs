@@ -33,6 +33,8 @@ pub struct FaultInjector<'a> {
     pub lost_nodes: BTreeSet<NodeId>,
     /// Those of `lost_nodes` that have lost data.
     lossy_nodes: BTreeSet<NodeId>,
+    /// Those of `lossy_nodes` whose write-ahead log may have changed. The others have lost only their ID index.
+    log_loss_nodes: BTreeSet<NodeId>,
     /// The nodes with damage that no recovery has seen yet.
     pub damaged_nodes: BTreeSet<NodeId>,
     pub has_sent_burst: bool,
@@ -50,6 +52,7 @@ impl<'a> FaultInjector<'a> {
             repairs: BTreeMap::new(),
             repair_count: 0,
             lossy_nodes: BTreeSet::new(),
+            log_loss_nodes: BTreeSet::new(),
             damaged_nodes: BTreeSet::new(),
             has_sent_burst: false,
             wrong_clock_node: None,
@@ -107,13 +110,20 @@ impl<'a> FaultInjector<'a> {
 
     /// Does what a truthful operator does about a node that waits for a proof of its disk.
     pub fn confirm_intact_disk(&mut self, node: NodeId) {
-        if !self.lossy_nodes.contains(&node) && self.cluster.is_disk_unproven(node) {
+        if !self.log_loss_nodes.contains(&node) && self.cluster.is_disk_unproven(node) {
             self.cluster.confirm_disk(node);
         }
     }
 
     /// Counts `node` as lost and returns true, if all of its lanes keep an intact majority.
     pub fn try_lose_data(&mut self, node: NodeId) -> bool {
+        let is_allowed = self.try_lose_ids(node);
+        self.log_loss_nodes.extend(is_allowed.then_some(node));
+        is_allowed
+    }
+
+    /// Does what [`FaultInjector::try_lose_data`] does, for a fault that leaves the write-ahead log intact.
+    pub fn try_lose_ids(&mut self, node: NodeId) -> bool {
         self.update_lost_nodes();
         let mut lanes = self.cluster.get_config().lanes.iter();
         let is_allowed = lanes.all(|lane| {
@@ -151,6 +161,7 @@ impl<'a> FaultInjector<'a> {
                 || !self.cluster.is_full_voter(node)
         });
         self.lossy_nodes.retain(|node| self.lost_nodes.contains(node));
+        self.log_loss_nodes.retain(|node| self.lost_nodes.contains(node));
         self.lost_nodes.extend(self.list_nodes_with_lost_votes());
     }
 

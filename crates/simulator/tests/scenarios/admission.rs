@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use lanecast_client_core::ClientOptions;
-use lanecast_protocol::{ClientId, Role, SubmitStatus};
+use lanecast_protocol::{ClientId, NodeId, Role, Settings, Stage, StageHistogram, SubmitStatus};
 use lanecast_simulator::{
     Call, CallId, ClientHandle, ClientSetup, Cluster, NodeLimits, Stutter, Topology,
 };
@@ -46,6 +46,14 @@ impl Scenario {
             replica_count: 1,
             ..Topology::default()
         };
+        Scenario::start_topology(topology, options)
+    }
+
+    fn start_topology(topology: Topology, options: ClientOptions) -> Scenario {
+        let copy_count = if topology.gateway_count == 0 { 4.0 / 3.0 } else { 1.0 };
+        let cluster_bytes_per_s =
+            topology.lane_node_bytes_per_s.unwrap() as usize * topology.lane_node_count / 3;
+        let capacity = cluster_bytes_per_s as f64 / MEMO_BYTES as f64 / copy_count;
         let mut cluster = Cluster::start(topology, 1);
         let options = ClientOptions { memory_bytes_max: usize::MAX, ..options };
         let weight_sum: f64 = (1..=BANKS_PER_REGION).map(|rank| 3.0 / rank as f64).sum();
@@ -56,8 +64,6 @@ impl Scenario {
         };
         let banks = (0..3 * BANKS_PER_REGION).map(add_bank).collect();
         cluster.run_for(SECOND);
-        let copy_count = if gateway_count == 0 { 4.0 / 3.0 } else { 1.0 };
-        let capacity = node_bytes_per_s as f64 / MEMO_BYTES as f64 / copy_count;
         Scenario { cluster, capacity, banks, old_calls: Vec::new() }
     }
 
@@ -435,4 +441,157 @@ fn slow_syncs_do_not_limit_the_throughput() {
     let period = scenario.run_load(0.05, Extra::None, 16 * SECOND);
     let shares = scenario.compute_shares(&period);
     assert!(shares[12..].iter().sum::<f64>() / 4.0 > 0.04, "throttled: shares={shares:.3?}");
+}
+
+/// The last bank has 48% of the load, which is 80% of the capacity, and starts with a backlog of 0.5 s.
+#[test]
+fn backlog_of_a_bank_with_half_of_the_load_drains() {
+    let mut scenario = Scenario::start(60_000_000, 3, ClientOptions::default());
+    scenario.run_load(0.42, Extra::None, 2 * SECOND);
+    scenario.run_load(0.42, Extra::Postings(2.28), SECOND / 10);
+    let drain = scenario.run_load(0.42, Extra::Postings(0.38), 5 * SECOND);
+    let after = scenario.run_load(0.42, Extra::Postings(0.38), SECOND / 2);
+    scenario.cluster.wait_until_converged(TIMEOUT);
+    let (p99, shares) = (scenario.compute_p99(&after, |_| true), scenario.compute_shares(&drain));
+    eprintln!("p99={p99:?} shares={shares:.2?}");
+    assert!(p99 < Duration::from_millis(150), "p99={p99:?} shares={shares:.2?}");
+}
+
+/// Returns a cluster of 12 lane nodes, and a quarter of them. The failure timeout exceeds their stops, so that
+/// they keep their lanes, as in a fleet that has no better machines.
+fn start_fleet() -> (Scenario, Vec<NodeId>) {
+    let topology = Topology {
+        lane_count: 12,
+        lane_node_count: 12,
+        lane_node_bytes_per_s: Some(100_000_000),
+        gateway_count: 3,
+        aggregator_count: 3,
+        replica_count: 1,
+        settings: Settings { failure_timeout_ms: 400, ..Settings::default() },
+        ..Topology::default()
+    };
+    let scenario = Scenario::start_topology(topology, ClientOptions::default());
+    let nodes = scenario.cluster.list_nodes_with_role(Role::Lane).into_iter().step_by(4).collect();
+    (scenario, nodes)
+}
+
+/// Requires that no bank has waited for a window in `period`, although rounds were at least 100 ms late.
+#[track_caller]
+fn assert_no_throttling(scenario: &mut Scenario, period: &Range<Duration>) {
+    let mut waits = StageHistogram::default();
+    for times in scenario.cluster.take_stage_times().values() {
+        times.0.get(&Stage::GatewayWait).inspect(|histogram| waits.add_histogram(histogram));
+    }
+    scenario.cluster.heal_all();
+    scenario.cluster.wait_until_converged(TIMEOUT);
+    let [largest_p99, smallest_p99] = [&scenario.banks[..3], &scenario.banks[12..]].map(|banks| {
+        scenario.compute_p99(period, |call| banks.iter().any(|bank| bank.0 == call.client))
+    });
+    let wait_p99_ms = waits.estimate_quantile_ms(0.99).unwrap();
+    eprintln!("largest_p99={largest_p99:?} smallest_p99={smallest_p99:?} wait_ms={wait_p99_ms:.1}");
+    assert!(smallest_p99 > Duration::from_millis(170), "smallest_p99={smallest_p99:?}");
+    assert!(largest_p99 < smallest_p99.mul_f64(1.1), "largest_p99={largest_p99:?}");
+    assert!(wait_p99_ms <= 11.0, "wait_p99_ms={wait_p99_ms:.1}");
+}
+
+/// At a tenth of the capacity, a quarter of the lane nodes are stopped for two thirds of the time.
+#[test]
+fn rounds_that_stay_late_throttle_no_bank() {
+    let (mut scenario, nodes) = start_fleet();
+    scenario.run_load(0.1, Extra::None, SECOND);
+    let stutter = Some(Stutter { stop_ms: [100, 240], run_ms: [40, 120] });
+    for node in nodes {
+        scenario.cluster.set_node_limits(node, NodeLimits { stutter, ..NodeLimits::default() });
+    }
+    scenario.cluster.take_stage_times();
+    let period = scenario.run_load(0.1, Extra::None, 5 * SECOND);
+    assert_no_throttling(&mut scenario, &period);
+}
+
+/// Once per second, those nodes stop one after another, for 250 ms each and 150 ms apart.
+#[test]
+fn bursts_of_late_rounds_leave_no_backlog() {
+    let (mut scenario, nodes) = start_fleet();
+    let start_time = scenario.run_load(0.1, Extra::None, SECOND).end;
+    scenario.cluster.take_stage_times();
+    for step in 0..80 {
+        for (index, &node) in nodes.iter().enumerate() {
+            if step % 20 == 3 * index {
+                scenario.cluster.pause_node(node);
+            } else if step % 20 == 3 * index + 5 {
+                scenario.cluster.resume_node(node);
+            }
+        }
+        scenario.run_load(0.1, Extra::None, SECOND / 20);
+    }
+    let period = start_time..scenario.cluster.get_time();
+    assert_no_throttling(&mut scenario, &period);
+}
+
+/// Offers 1.5 times the 20 MB per second that `limits` allow. Returns the p99 of the smallest bank, which
+/// stays within its share.
+fn check_overload_behind_the_leaders(limits: NodeLimits) -> Duration {
+    let mut scenario = Scenario::start(200_000_000, 3, build_options_without_retries());
+    for node in scenario.cluster.list_nodes_with_role(Role::Lane) {
+        scenario.cluster.set_node_limits(node, limits);
+    }
+    scenario.run_load(0.05, Extra::None, SECOND);
+    scenario.run_load(0.15, Extra::None, 5 * SECOND);
+    let overload = scenario.run_load(0.15, Extra::None, 3 * SECOND);
+    scenario.cluster.wait_until_converged(TIMEOUT);
+    let shares = scenario.compute_shares(&overload);
+    let p99 = scenario.compute_p99(&overload, |call| call.client == scenario.get_last_bank());
+    eprintln!("p99={p99:?} shares={shares:.3?}");
+    assert!(shares.iter().sum::<f64>() / 3.0 > 0.085, "shares={shares:.3?}");
+    assert!(scenario.iter_calls(&overload).all(|call| call.status != Some(SubmitStatus::Unknown)));
+    p99
+}
+
+/// A leader sends a third of the postings to two followers.
+#[test]
+fn overload_of_the_leaders_links_keeps_the_throughput_and_a_short_queue() {
+    let limits = NodeLimits { egress_bytes_per_s: Some(15_000_000), ..NodeLimits::default() };
+    let p99 = check_overload_behind_the_leaders(limits);
+    assert!(p99 < Duration::from_millis(400), "p99={p99:?}");
+}
+
+/// No leader reports this queue, so only the bound on the path limits it.
+#[test]
+fn overload_of_the_disks_keeps_the_throughput_without_timeouts() {
+    let limits = NodeLimits { disk_bytes_per_s: Some(20_000_000), ..NodeLimits::default() };
+    let p99 = check_overload_behind_the_leaders(limits);
+    assert!(p99 < SECOND, "p99={p99:?}");
+}
+
+/// The last bank has 65% of a load of half of the capacity, and gets a backlog of 0.5 s. `lead` before that,
+/// the round trips between gateways and leaders rise by two rounds, whatever the load.
+fn check_backlog_beside_a_forward_delay(lead: Duration, drain_duration: Duration) {
+    let mut scenario = Scenario::start(60_000_000, 3, ClientOptions::default());
+    let run_load = |scenario: &mut Scenario, duration| {
+        scenario.run_load(0.175, Extra::Postings(0.325), duration)
+    };
+    run_load(&mut scenario, SECOND);
+    for gateway in scenario.cluster.list_nodes_with_role(Role::Gateway) {
+        for node in scenario.cluster.list_nodes_with_role(Role::Lane) {
+            scenario.cluster.set_link_delay(gateway, node, Duration::from_millis(16));
+        }
+    }
+    run_load(&mut scenario, lead);
+    scenario.run_load(0.175, Extra::Postings(16.25), SECOND / 100);
+    let drain = run_load(&mut scenario, drain_duration);
+    let after = run_load(&mut scenario, SECOND / 2);
+    scenario.cluster.wait_until_converged(TIMEOUT);
+    let (p99, shares) = (scenario.compute_p99(&after, |_| true), scenario.compute_shares(&drain));
+    eprintln!("p99={p99:?} shares={shares:.2?}");
+    assert!(p99 < Duration::from_millis(150), "p99={p99:?} shares={shares:.2?}");
+}
+
+#[test]
+fn ambient_forward_delay_does_not_keep_a_backlog() {
+    check_backlog_beside_a_forward_delay(2 * SECOND, 2 * SECOND);
+}
+
+#[test]
+fn forward_delay_that_starts_with_a_backlog_does_not_keep_it() {
+    check_backlog_beside_a_forward_delay(Duration::ZERO, 8 * SECOND);
 }

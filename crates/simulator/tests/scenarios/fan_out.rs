@@ -204,6 +204,30 @@ fn stalling_forwarders_send_few_consumers_to_the_members() {
 }
 
 #[test]
+fn apply_only_replicas_get_the_hashes_of_each_round_only_while_they_serve_gateways() {
+    let topology =
+        Topology { replica_count: 24, apply_only_replica_count: 21, ..Topology::default() };
+    let mut cluster = Cluster::start(separate_roles(topology), 1);
+    cluster.start_load(Load { rate: 1000.0, ..Load::default() });
+    cluster.run_for(3 * SECOND);
+    let messages = record_messages(&mut cluster, |envelope| match envelope.message.get_name() {
+        "Results" => Some((envelope.source.node, true)),
+        "Hashes" => Some((envelope.destination.node, false)),
+        _ => None,
+    });
+    cluster.run_for(SECOND);
+    let (messages, mut idle_count) = (messages.take(), 0);
+    for replica in cluster.list_nodes_with_role(Role::Replica).split_off(3) {
+        let hashes_count = messages.iter().filter(|&&message| message == (replica, false)).count();
+        let is_idle = !messages.contains(&(replica, true));
+        let expected = if is_idle { 16..=22 } else { 200..=450 };
+        assert!(expected.contains(&hashes_count), "replica={replica} hashes_count={hashes_count}");
+        idle_count += usize::from(is_idle);
+    }
+    assert!((6..21).contains(&idle_count), "idle_count={idle_count}");
+}
+
+#[test]
 fn latency_settles_while_the_only_relay_of_a_region_is_down() {
     let mut cluster =
         Cluster::start(Topology { relay_count: 3, ..build_single_lane_topology() }, 1);

@@ -154,6 +154,8 @@ fn copy_outlasts_retention_a_power_loss_and_its_donor() {
     wait_until_trimmed(&mut cluster, &members);
     cluster.cut_power(node);
     cluster.start_node(node);
+    // Otherwise the copy may end before the node votes again.
+    cluster.wait_until(TIMEOUT, "it votes", |cluster| find_voter_percent(cluster, node).is_some());
     cluster.remove_filter(filter);
     cluster
         .wait_until(TIMEOUT, "it resumes", |cluster| find_voter_percent(cluster, node) >= Some(50));

@@ -159,9 +159,9 @@ fn delivery_continues_after_the_loss_of_any_region_at_any_step_of_a_move() {
     }
 }
 
-/// The emptied member is the only successor that is not draining, so the move cannot end before it votes.
-/// Returns the old and the new member.
-fn wipe_common_voter_in_move() -> (Cluster, [NodeId; 2]) {
+/// The emptied member is the only successor that is not draining, so the move must end under a draining one.
+/// Returns the old and the new member, and the emptied one.
+fn wipe_common_voter_in_move() -> (Cluster, [NodeId; 2], NodeId) {
     let mut cluster = start_cluster(HistoryPolicy::Keep);
     let [from, draining, emptied] = get_members(&cluster);
     let to = start_move(&mut cluster, from);
@@ -170,17 +170,17 @@ fn wipe_common_voter_in_move() -> (Cluster, [NodeId; 2]) {
     wait_until_leader_has_voters(&mut cluster, 4);
     cluster.wipe_disk(emptied);
     cluster.start_node(emptied);
-    (cluster, [from, to])
+    (cluster, [from, to], emptied)
 }
 
-/// An open bug: see `journal/bug-region-loss-during-move.md`.
 #[test]
-#[should_panic(expected = "the two other regions have no leader")]
 fn loss_of_a_region_after_a_lost_disk_in_the_same_move_leaves_a_majority() {
-    let (mut cluster, lost_nodes) = wipe_common_voter_in_move();
+    let (mut cluster, lost_nodes, emptied) = wipe_common_voter_in_move();
     cluster.wait_until(TIMEOUT, "the emptied member votes", |cluster| {
-        let entries = cluster.get_committed_entries(LANE).iter();
-        entries.filter(|entry| entry.voters.is_some()).count() == 3
+        let mut entries = cluster.get_committed_entries(LANE).iter().rev();
+        let voters = entries.find_map(|entry| entry.voters.as_ref());
+        let member = cluster.find_member(emptied, LANE);
+        voters.zip(member).is_some_and(|(voters, member)| voters.contains(&member.get_id()))
     });
     lost_nodes.into_iter().for_each(|node| cluster.crash_node(node));
     cluster.run_for(2 * SECOND);
@@ -189,11 +189,11 @@ fn loss_of_a_region_after_a_lost_disk_in_the_same_move_leaves_a_majority() {
 
 #[test]
 fn common_voter_is_replaced_only_after_the_joint_configuration_has_ended() {
-    let (mut cluster, [from, _]) = wipe_common_voter_in_move();
+    let (mut cluster, [from, _], _) = wipe_common_voter_in_move();
     wait_until_moved(&mut cluster, from);
     let entries = cluster.get_committed_entries(LANE).iter();
     let lengths = Vec::from_iter(entries.filter_map(|entry| Some(entry.voters.as_ref()?.len())));
-    assert_eq!(lengths, [6, 4, 4, 3]);
+    assert_eq!(lengths, [6, 3, 2, 3]);
     assert_ids_survive(&mut cluster);
 }
 

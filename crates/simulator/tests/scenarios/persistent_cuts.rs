@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lanecast_client_core::ClientOptions;
-use lanecast_protocol::{ClientId, Role};
+use lanecast_protocol::{ClientId, IdStatus, Response, Role};
 use lanecast_simulator::{ClientHandle, ClientSetup, Cluster, Host, LinkState, Load, Topology};
 
 use crate::support::*;
@@ -125,7 +125,7 @@ fn client_leaves_a_gateway_whose_replicas_have_stalled() {
 
 /// East's bank runs in central and reaches no other region. Central's gateway reaches two members of each
 /// lane during the cut, so the bank must be served.
-fn check_bank_outside_home_region(topology: Topology) {
+fn check_bank_outside_home_region(topology: Topology, cut: fn(&mut Cluster)) {
     let mut cluster = start_cluster(topology);
     let options =
         ClientOptions { gateway_region: Some("central".into()), ..ClientOptions::default() };
@@ -136,7 +136,7 @@ fn check_bank_outside_home_region(topology: Topology) {
     let call = cluster.submit_transfer(client, LANE);
     cluster.wait_for_result(call, RECOVERY_TIME_MAX);
 
-    cut_regions(&mut cluster, ["east", "central"]);
+    cut(&mut cluster);
     let central_bank = cluster.list_clients()[2];
     let call = cluster.submit_transfer(central_bank, cluster.list_lanes()[1]);
     cluster.wait_for_result(call, RECOVERY_TIME_MAX);
@@ -146,19 +146,42 @@ fn check_bank_outside_home_region(topology: Topology) {
         cluster.get_call(call).result.is_some()
     });
     assert_results_resume(&mut cluster, client);
+
+    let mut gateways = cluster.list_nodes_with_role(Role::Gateway);
+    gateways.retain(|&node| cluster.list_hosts_in_region("central").contains(&node.into()));
+    let session = cluster.open_raw_session(client, gateways[0]);
+    let ids = [cluster.get_call(call).id.clone(), cluster.generate_id()];
+    cluster.send_lookup(session, ClientId(1), &ids);
+    let response = cluster.wait_for_response(session, TIMEOUT);
+    assert!(
+        matches!(&response, Response::LookUp(statuses)
+            if matches!(statuses[..], [IdStatus::Final { .. }, IdStatus::NotSeen { .. }])),
+        "response={response:?}"
+    );
     assert_recovery(&mut cluster);
 }
 
-/// Open bug: `journal/bug-cut-blocks-bank-outside-home-region.md`.
 #[test]
-#[should_panic(expected = "the bank outside its home region gets a result")]
 fn bank_outside_its_home_region_is_served_with_gateways_in_two_regions() {
-    check_bank_outside_home_region(Topology { gateway_count: 2, ..Topology::default() });
+    check_bank_outside_home_region(
+        Topology { gateway_count: 2, ..Topology::default() },
+        |cluster| cut_regions(cluster, ["east", "central"]),
+    );
 }
 
-/// Open bug: `journal/bug-cut-blocks-bank-outside-home-region.md`.
 #[test]
-#[should_panic(expected = "the bank outside its home region gets a result")]
 fn bank_outside_its_home_region_is_served_with_gateways_in_all_regions() {
-    check_bank_outside_home_region(Topology::default());
+    check_bank_outside_home_region(Topology::default(), |cluster| {
+        cut_regions(cluster, ["east", "central"])
+    });
+}
+
+/// The gateway still receives the leader's announcements.
+#[test]
+fn bank_outside_its_home_region_is_served_while_its_gateway_cannot_send_to_the_leader() {
+    check_bank_outside_home_region(Topology::default(), |cluster| {
+        let [east, central] =
+            ["east", "central"].map(|region| cluster.list_hosts_in_region(region));
+        cut_links(cluster, &central, &east);
+    });
 }

@@ -92,6 +92,32 @@ fn leader_with_short_stops_gives_its_lane_to_a_member_of_its_region_until_they_e
     });
 }
 
+/// All nodes are late at times, so that the threshold of a degradation exceeds the leader's lateness.
+#[test]
+fn leader_that_is_twice_as_late_as_a_remote_member_gives_it_the_lane_until_it_recovers() {
+    let mut cluster = MeasuredRun::start(build_fleet_topology(), 0, 1).cluster;
+    let [leader, _, near_follower] = get_members(&cluster);
+    for node in cluster.list_nodes_with_role(Role::Lane) {
+        cluster.set_node_limits(node, build_stutter([18, 20], [300, 500]));
+    }
+    cluster.run_for(3 * SECOND);
+    let election_count = cluster.count_elections();
+    let filter = cluster.add_filter(move |envelope| {
+        let is_late = envelope.destination.node == leader && envelope.source.node != leader;
+        if is_late { Delivery::Delay(Duration::from_millis(35)) } else { Delivery::Deliver }
+    });
+    cluster.run_for(10 * SECOND);
+    // `find_leader` omits a node during one of its stops.
+    cluster.wait_until(Duration::from_millis(20), "the near follower leads", |cluster| {
+        cluster.find_leader(LANE) == Some(near_follower)
+    });
+    assert_eq!(cluster.count_elections(), election_count + 1);
+    cluster.remove_filter(filter);
+    cluster.wait_until(TIMEOUT, "the lane returns", |cluster| {
+        cluster.find_leader(LANE) == Some(leader)
+    });
+}
+
 /// Returns the nodes that the status names in each of 10 samples, while `nodes` stop for about 20 of every 30 ms.
 fn sample_short_stutter(cluster: &mut Cluster, nodes: &[NodeId]) -> [Vec<NodeId>; 10] {
     nodes.iter().for_each(|&node| cluster.set_node_limits(node, build_stutter([19, 21], [9, 11])));
@@ -506,9 +532,8 @@ fn measure_order_gap(cluster: &mut Cluster, duration: Duration) -> Duration {
     gap
 }
 
-/// An open bug: see `journal/bug-restart-behind-saturated-link.md`.
+/// See `journal/bugs/restart-behind-saturated-link.md`.
 #[test]
-#[should_panic(expected = "restart_gap=")]
 fn restart_of_the_only_follower_behind_a_saturated_link_causes_no_long_gap() {
     let mut cluster =
         MeasuredRun::start(Topology { lane_count: 12, ..Topology::default() }, 4000, 1).cluster;

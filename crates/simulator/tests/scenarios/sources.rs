@@ -405,10 +405,11 @@ fn forwarders_that_send_slowly_delay_no_other_replica() {
 /// A known issue: a probe does not show how much a forwarder can send. Only some seeds show it, and the
 /// first of those ends the test.
 #[test]
+#[ignore = "takes 15 s per seed"]
 #[should_panic(expected = "the other replicas have lag=")]
 fn forwarders_that_send_slowly_delay_no_other_replica_on_limited_links() {
     let faulty_limits = NodeLimits { cpu_bytes_per_s: None, ..build_link_limits(25) };
-    for seed in 1..=12 {
+    for seed in 1..=48 {
         check_slow_forwarders_with_seed(faulty_limits, build_link_limits(300), seed);
     }
 }

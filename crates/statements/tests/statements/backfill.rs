@@ -1,6 +1,7 @@
 //! Which statements survive a restart, and how gaps are filled. The tests act as the replica.
 
 mod holds;
+mod import;
 mod partial_sources;
 mod read_back;
 

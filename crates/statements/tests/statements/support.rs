@@ -115,18 +115,19 @@ fn list_changes(operation: Operation, before: &Ledger, after: &Ledger) -> Vec<(A
 
 impl Order {
     pub fn generate(seed: u64, batch_count: usize) -> Order {
-        Order::generate_with(seed, batch_count, draw_operation)
+        Order::generate_with(seed, batch_count, RuleVersion::FIRST, draw_operation)
     }
 
     pub fn generate_with(
         seed: u64,
         batch_count: usize,
+        rule_version: RuleVersion,
         mut draw_operation: impl FnMut(u64, &mut StdRng) -> (u32, Operation),
     ) -> Order {
         let mut order =
             Order { batches: Vec::new(), results: Vec::new(), entries: BTreeMap::new() };
         let (mut random, mut ledger) = (StdRng::seed_from_u64(seed), Ledger::default());
-        ledger.set_rule_version(RuleVersion(2));
+        ledger.set_rule_version(rule_version);
         for batch_index in 0..batch_count {
             let (time, mut batch) = (Order::get_time(batch_index), BatchBuilder::default());
             for offset in 0..BATCH_TRANSACTION_COUNT {

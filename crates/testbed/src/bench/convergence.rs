@@ -20,6 +20,7 @@ pub async fn check_convergence(cluster: &LocalCluster, acknowledged_end: Positio
         reader: cluster.get_status_reader(),
         down_nodes: &cluster.list_down_nodes(),
         stall_timeout: STALL_TIMEOUT,
+        is_cancelled: &|| false,
     };
     check.wait_for_convergence(acknowledged_end).await.1
 }
@@ -31,6 +32,8 @@ pub struct ConvergenceCheck<'a> {
     pub reader: &'a StatusReader,
     pub down_nodes: &'a [NodeId],
     pub stall_timeout: Duration,
+    /// Once it returns true, the wait ends with the violations of the latest status.
+    pub is_cancelled: &'a (dyn Fn() -> bool + Sync),
 }
 
 impl ConvergenceCheck<'_> {
@@ -46,7 +49,7 @@ impl ConvergenceCheck<'_> {
 }
 
 async fn check_voters(check: ConvergenceCheck<'_>) -> Vec<String> {
-    let ConvergenceCheck { config, reader, down_nodes, stall_timeout } = check;
+    let ConvergenceCheck { config, reader, down_nodes, stall_timeout, is_cancelled } = check;
     let (mut transaction_count_max, mut advanced_at) = (0, Instant::now());
     loop {
         let status = reader.fetch_cluster_status(&[Role::Lane], down_nodes).await;
@@ -58,7 +61,7 @@ async fn check_voters(check: ConvergenceCheck<'_>) -> Vec<String> {
         }
         let mut violations = list_silent_nodes(config, &status);
         violations.extend(list_non_voters(config, &status));
-        if violations.is_empty() || advanced_at.elapsed() > stall_timeout {
+        if violations.is_empty() || advanced_at.elapsed() > stall_timeout || is_cancelled() {
             return violations;
         }
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -69,7 +72,7 @@ async fn check_replicas(
     check: ConvergenceCheck<'_>,
     acknowledged_end: Position,
 ) -> (ClusterStatus, Vec<String>) {
-    let ConvergenceCheck { config, reader, down_nodes, stall_timeout } = check;
+    let ConvergenceCheck { config, reader, down_nodes, stall_timeout, is_cancelled } = check;
     let mut applied_positions = BTreeMap::<NodeId, Position>::new();
     let mut advanced_at = Instant::now();
     loop {
@@ -82,7 +85,7 @@ async fn check_replicas(
             }
         }
         let mut violations = list_incomplete_replicas(config, &status, acknowledged_end);
-        if violations.is_empty() || advanced_at.elapsed() > stall_timeout {
+        if violations.is_empty() || advanced_at.elapsed() > stall_timeout || is_cancelled() {
             violations.extend(list_divergent_replicas(config, &status));
             return (status, violations);
         }

@@ -190,6 +190,7 @@ async fn run_load(
     let load_start = clock.read_time() + START_DELAY;
     let phases = load_start..load_start + convert_from_seconds(workload.compute_duration_s());
     generator.start_load(load_start);
+    subscribers.schedule_outage(&workload.traffic, load_start);
     let take_sample = async |time| {
         clock.sleep_until(time).await;
         let sample = ResourceSample::read_cluster(&mut cluster.borrow_mut(), clock)?;
@@ -244,7 +245,8 @@ async fn run_load(
     let logs = Vec::from_iter(operator_logs.chain(load.banks.iter().map(|log| log as _)));
     let acknowledged_end = find_end(&logs);
     violations.extend(convergence::check_convergence(&cluster, acknowledged_end).await);
-    let subscribers = subscribers.finish_logs(acknowledged_end, DRAIN_TIMEOUT).await?;
+    subscribers.wait_for_position(acknowledged_end, DRAIN_TIMEOUT).await;
+    let subscribers = subscribers.finish_logs().await?;
     let final_status = fetch_lane_status(&cluster).await;
     let count_since_start = |count: fn(&ClusterStatus) -> u64| {
         count(&final_status).saturating_sub(count(&initial_status))

@@ -34,8 +34,15 @@ pub fn verify_run(
 
     let findings = check_traces(&list_attempts(&logs, run.clock), trace_directory, &replica_names)?;
     let event_starts = Vec::from_iter(run.events.iter().map(|event| event.period.start));
-    let subscribers = (!run.subscribers.is_empty())
-        .then(|| SubscriberFindings::check_rows(&run.subscribers, &logs, layout, &event_starts));
+    let subscribers = (!run.subscribers.is_empty()).then(|| {
+        SubscriberFindings::check_rows(
+            &run.subscribers,
+            &logs,
+            layout,
+            run.phases.start,
+            &event_starts,
+        )
+    });
     let mut report = build_report(run, &findings, subscribers.as_ref());
     report.violations.extend(find_unexpected_answers(&logs));
     if let Some(directory) = history_directory {

@@ -41,6 +41,8 @@ pub enum IsolationTarget {
     Node(String),
     /// All traffic between this region and the others, that of clients included.
     Region(String),
+    /// The traffic between the nodes of these two regions. Clients still reach both.
+    RegionPair([String; 2]),
 }
 
 /// The answer to a [`Command`].

@@ -30,6 +30,8 @@ struct Region {
     /// Indexed by the other region.
     round_trips: Vec<Duration>,
     is_isolated: bool,
+    /// Indexed by the other region: whether the nodes of both are cut from each other.
+    cuts: Vec<bool>,
 }
 
 #[derive(Clone)]
@@ -71,6 +73,7 @@ impl Topology {
             name: name.clone(),
             round_trips: config.regions.iter().map(|to| config.get_round_trip(name, to)).collect(),
             is_isolated: false,
+            cuts: vec![false; config.regions.len()],
         };
         let regions = config.regions.iter().map(build_region).collect();
         let mut topology = Topology { regions, nodes: Vec::new(), jitter, cluster_path: None };
@@ -114,11 +117,13 @@ impl Topology {
             get_node(host).is_some_and(|node| node.is_isolated)
                 || is_cross_region && self.regions[host.region_index].is_isolated
         };
+        let is_cut = sender.node_index.and(receiver.node_index).is_some()
+            && self.regions[sender.region_index].cuts[receiver.region_index];
         let round_trip = self.regions[sender.region_index].round_trips[receiver.region_index];
         LinkConditions {
             delay: round_trip / 2 + get_node(sender).map_or(Duration::ZERO, |node| node.send_delay),
             jitter: if is_cross_region { self.jitter / 2 } else { Duration::ZERO },
-            is_isolated: is_isolated(sender) || is_isolated(receiver),
+            is_isolated: is_cut || is_isolated(sender) || is_isolated(receiver),
             is_cross_region,
             limiters: [
                 get_node(sender).and_then(|node| node.output_limiter.clone()),
@@ -157,6 +162,11 @@ impl Topology {
             IsolationTarget::Region(name) => {
                 let region_index = self.find_region(name)?;
                 self.regions[region_index].is_isolated = is_isolated;
+            }
+            IsolationTarget::RegionPair([first, second]) => {
+                let (first, second) = (self.find_region(first)?, self.find_region(second)?);
+                self.regions[first].cuts[second] = is_isolated;
+                self.regions[second].cuts[first] = is_isolated;
             }
         }
         Ok(())

@@ -1,7 +1,8 @@
 //! The live subscriptions of a workload: one tail per subscribing bank, on a few threads.
 
-use std::sync::Arc;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -14,11 +15,13 @@ use tokio::task::JoinHandle;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::POLL_INTERVAL;
-use super::clock::{RunClock, RunTime};
+use super::clock::{RunClock, RunTime, convert_from_seconds};
+use crate::workload::Traffic;
 
 /// The subscriptions that connect at the same time.
 const CONNECTING_COUNT_MAX: usize = 64;
-const THREAD_SUBSCRIPTION_COUNT: usize = 300;
+/// At 1.5 million transactions per second, a thread then receives a third of a million rows per second.
+const THREAD_SUBSCRIPTION_COUNT: usize = 100;
 
 /// A frame that had rows. They are those after the previous record's `end` and below this `end`.
 #[derive(Clone, Copy, Debug)]
@@ -35,7 +38,7 @@ pub struct FrameRecord {
 pub struct SubscriberLog {
     pub client_id: ClientId,
     /// The positions that its frames covered.
-    pub positions: std::ops::Range<Position>,
+    pub positions: Range<Position>,
     pub frames: Vec<FrameRecord>,
     /// The error that ended it early.
     pub failure: Option<String>,
@@ -53,6 +56,7 @@ pub struct Subscribers {
     /// Each task with its next position, which is `u64::MAX` after a failure.
     tasks: Vec<(JoinHandle<SubscriberLog>, Arc<AtomicU64>)>,
     stop_sender: watch::Sender<()>,
+    outage: Arc<OnceLock<Range<RunTime>>>,
 }
 
 impl Subscribers {
@@ -64,8 +68,12 @@ impl Subscribers {
         directory: &ClusterDirectory,
         clock: RunClock,
     ) -> Result<Subscribers> {
-        let mut subscribers =
-            Subscribers { runtimes: vec![], tasks: vec![], stop_sender: watch::Sender::new(()) };
+        let mut subscribers = Subscribers {
+            runtimes: Vec::new(),
+            tasks: Vec::new(),
+            stop_sender: watch::Sender::new(()),
+            outage: Arc::default(),
+        };
         let client_ids = Vec::from_iter(client_ids);
         // One thread per runtime: work stealing would cost a wake-up per frame.
         for _ in 0..client_ids.len().div_ceil(THREAD_SUBSCRIPTION_COUNT) {
@@ -82,6 +90,8 @@ impl Subscribers {
                 let (first_frame_sender, first_frame) = watch::channel(());
                 let subscription = Subscription {
                     tail: reader.tail(from),
+                    reader,
+                    outage: subscribers.outage.clone(),
                     log: SubscriberLog {
                         client_id,
                         positions: from..from,
@@ -107,13 +117,16 @@ impl Subscribers {
         Ok(subscribers)
     }
 
-    /// Stops the subscriptions once all have reached `end`, or after `timeout`, and returns their
-    /// logs in order of client ID.
-    pub async fn finish_logs(
-        mut self,
-        end: Position,
-        timeout: Duration,
-    ) -> Result<Vec<SubscriberLog>> {
+    /// Schedules the outage of `traffic`, if it has one, for phases that start at `load_start`.
+    pub fn schedule_outage(&self, traffic: &Traffic, load_start: RunTime) {
+        if let Some(times_s) = traffic.subscriber_outage_s {
+            let [start, end] = times_s.map(|time_s| load_start + convert_from_seconds(time_s));
+            self.outage.get_or_init(|| start..end);
+        }
+    }
+
+    /// Waits until each subscription has reached `end` or has failed, for at most `timeout`.
+    pub async fn wait_for_position(&self, end: Position, timeout: Duration) {
         let wait_for_end = async {
             for (_, next_position) in &self.tasks {
                 while next_position.load(Ordering::Relaxed) < end.0 {
@@ -123,6 +136,10 @@ impl Subscribers {
         };
         // The check of the logs reports the subscriptions that are still behind.
         tokio::time::timeout(timeout, wait_for_end).await.ok();
+    }
+
+    /// Stops the subscriptions, and returns their logs in order of client ID.
+    pub async fn finish_logs(mut self) -> Result<Vec<SubscriberLog>> {
         self.stop_sender.send_replace(());
         let mut logs = Vec::new();
         for (task, _) in self.tasks.drain(..) {
@@ -139,7 +156,9 @@ impl Drop for Subscribers {
 }
 
 struct Subscription {
+    reader: Reader,
     tail: Tail,
+    outage: Arc<OnceLock<Range<RunTime>>>,
     log: SubscriberLog,
     next_position: Arc<AtomicU64>,
     first_frame_sender: Option<watch::Sender<()>>,
@@ -160,6 +179,13 @@ impl Subscription {
     /// Returns the cause of a permanent failure.
     async fn record_frames(&mut self) -> String {
         loop {
+            if let Some(outage) = self.outage.get()
+                && outage.contains(&self.clock.read_time())
+            {
+                // The new tail connects in its first `receive`.
+                self.tail = self.reader.tail(self.log.positions.end);
+                self.clock.sleep_until(outage.end).await;
+            }
             let result = self.tail.receive().await;
             self.first_frame_sender = None;
             let batch = match result {

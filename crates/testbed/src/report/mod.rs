@@ -11,6 +11,7 @@ mod replica_lag;
 mod resources;
 mod role_load;
 mod stages;
+mod subscriber_delays;
 mod subscriber_sums;
 mod subscribers;
 mod summary;
@@ -43,6 +44,7 @@ pub use replica_lag::{ApplyTimes, DueTimeSamples, ReplicaLag};
 pub use resources::{CpuCores, ResourceSample};
 pub use role_load::RoleLoadReport;
 pub use stages::{PathReport, PathSample};
+pub use subscriber_delays::SubscriberDelayReport;
 pub use subscriber_sums::SubscriberSums;
 pub use subscribers::SubscriberFindings;
 pub use time_series::TimeSeries;
@@ -90,6 +92,7 @@ pub struct Report {
     pub events: Vec<EventReport>,
     pub replica_lag_ms: Percentiles,
     pub subscriber_lag_ms: Option<Percentiles>,
+    pub subscriber_delay_ms: Option<SubscriberDelayReport>,
     pub cpu_cores: Option<CpuCores>,
     pub role_load: BTreeMap<Role, RoleLoadReport>,
     #[serde(flatten)]
@@ -288,6 +291,7 @@ pub fn build_report(
             .collect(),
         replica_lag_ms: Percentiles::from(&delivery.lag),
         subscriber_lag_ms: subscribers.map(|check| Percentiles::from(&check.lag)),
+        subscriber_delay_ms: subscribers.map(|check| check.delays.build_report()),
         cpu_cores: Some(last_sample.compute_cpu_cores(first_sample, &run.config.nodes)),
         role_load: role_load::summarize_role_loads(
             &first_sample.role_loads,

@@ -6,8 +6,9 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::expected_row::ExpectedRow;
+use super::subscriber_delays::SubscriberDelays;
 use crate::histogram::LatencyHistogram;
-use crate::load::clock::NEVER;
+use crate::load::clock::{NEVER, RunTime};
 use crate::load::{AccountLayout, AttemptLog, BankLog, SubscriberLog, TransactionBuffer};
 
 /// Received rows minus expected ones.
@@ -30,6 +31,7 @@ pub struct SubscriberSums {
     differences: Vec<RowDifference>,
     /// From a posting's due time until its submitter's subscription delivered it.
     pub lag: LatencyHistogram,
+    pub delays: SubscriberDelays,
 }
 
 impl SubscriberSums {
@@ -39,10 +41,11 @@ impl SubscriberSums {
         banks: &[BankLog],
         layout: AccountLayout,
         subscriber_count: usize,
+        load_start: RunTime,
     ) -> SubscriberSums {
         let sum_bank = |bank: &BankLog| {
             let subscriber = subscribers.iter().find(|log| log.client_id == bank.get_client_id());
-            SubscriberSums::sum_bank(bank, subscriber, layout, subscriber_count)
+            SubscriberSums::sum_bank(bank, subscriber, layout, subscriber_count, load_start)
         };
         (banks.par_iter().filter(|_| subscriber_count > 0).map(sum_bank))
             .reduce(SubscriberSums::default, |sums, other| sums.merge(&other))
@@ -53,7 +56,9 @@ impl SubscriberSums {
         subscriber: Option<&SubscriberLog>,
         layout: AccountLayout,
         subscriber_count: usize,
+        load_start: RunTime,
     ) -> SubscriberSums {
+        let mut delays = SubscriberDelays::default();
         let mut differences = vec![RowDifference::default(); subscriber_count];
         let (mut lag, mut buffer) = (LatencyHistogram::default(), TransactionBuffer::default());
         for calls in bank.iter_postings() {
@@ -63,7 +68,9 @@ impl SubscriberSums {
             }
             if let Some(SubscriberLog { frames, .. }) = subscriber {
                 let frame = frames.get(frames.partition_point(|frame| frame.end <= row.position));
-                lag.record_interval(calls[0].due_at, frame.map_or(NEVER, |frame| frame.arrived_at));
+                let arrived_at = frame.map_or(NEVER, |frame| frame.arrived_at);
+                lag.record_interval(calls[0].due_at, arrived_at);
+                delays.record_row(load_start, row.acknowledged_at, arrived_at);
             }
         }
         if let Some(SubscriberLog { client_id, frames, .. }) = subscriber {
@@ -72,7 +79,7 @@ impl SubscriberSums {
                 difference.add_rows(frame.row_count.into(), frame.row_hash_sum);
             }
         }
-        SubscriberSums { differences, lag }
+        SubscriberSums { differences, lag, delays }
     }
 
     pub fn merge(mut self, other: &SubscriberSums) -> SubscriberSums {
@@ -82,6 +89,7 @@ impl SubscriberSums {
             difference.add_rows(other.row_count, other.row_hash_sum);
         }
         self.lag.merge(&other.lag);
+        self.delays.merge(&other.delays);
         self
     }
 

@@ -7,6 +7,7 @@ use rayon::prelude::*;
 
 use super::delivery::CATCH_UP_DISTANCE;
 use super::expected_row::ExpectedRow;
+use super::subscriber_delays::SubscriberDelays;
 use crate::histogram::{INFINITELY_LATE, LatencyHistogram};
 use crate::load::clock::{NEVER, RunTime, convert_to_seconds};
 use crate::load::{AccountLayout, AttemptLog, AttemptRecord, SubscriberLog, TransactionBuffer};
@@ -18,6 +19,7 @@ const CHUNK_TRANSACTION_COUNT: usize = 1 << 14;
 pub struct SubscriberFindings {
     pub violations: Vec<String>,
     pub lag: LatencyHistogram,
+    pub delays: SubscriberDelays,
     /// By the start of the event that they follow: the last arrival of a row that was late by more
     /// than `CATCH_UP_DISTANCE` after its acknowledgement.
     last_late_arrivals: std::collections::BTreeMap<RunTime, RunTime>,
@@ -37,6 +39,7 @@ struct RowCheck<'a> {
     /// One per frame of each subscriber, and a last one for the positions after its frames.
     differences: Vec<Vec<FrameDifference>>,
     layout: AccountLayout,
+    load_start: RunTime,
     event_starts: &'a [RunTime],
 }
 
@@ -47,6 +50,7 @@ impl SubscriberFindings {
         subscribers: &[SubscriberLog],
         logs: &[&dyn AttemptLog],
         layout: AccountLayout,
+        load_start: RunTime,
         event_starts: &[RunTime],
     ) -> SubscriberFindings {
         let build_differences = |subscriber: &SubscriberLog| {
@@ -60,7 +64,7 @@ impl SubscriberFindings {
             }))
         };
         let differences = subscribers.iter().map(build_differences).collect();
-        let check = RowCheck { subscribers, differences, layout, event_starts };
+        let check = RowCheck { subscribers, differences, layout, load_start, event_starts };
         let mut findings = (logs.par_iter().map(|&log| check.subtract_log(log)))
             .reduce(SubscriberFindings::default, SubscriberFindings::merge);
         let mut failures =
@@ -93,6 +97,7 @@ impl SubscriberFindings {
 
     fn merge(mut self, other: SubscriberFindings) -> SubscriberFindings {
         self.lag.merge(&other.lag);
+        self.delays.merge(&other.delays);
         self.unknown_count += other.unknown_count;
         for (event_start, arrived_at) in other.last_late_arrivals {
             self.record_late_arrival(event_start, arrived_at);
@@ -135,6 +140,7 @@ impl RowCheck<'_> {
                 continue;
             };
             findings.lag.record_interval(calls[0].due_at, arrived_at);
+            findings.delays.record_row(self.load_start, row.acknowledged_at, arrived_at);
             let late_at = row.acknowledged_at.saturating_add(CATCH_UP_DISTANCE);
             if arrived_at > late_at
                 && let Some(&start) = self.event_starts.iter().filter(|&&at| at <= late_at).max()
@@ -246,7 +252,7 @@ mod tests {
             }
         }
         modify(&mut subscribers[1].frames);
-        SubscriberFindings::check_rows(&subscribers, &[&bank], layout, &[EVENT_START])
+        SubscriberFindings::check_rows(&subscribers, &[&bank], layout, 0, &[EVENT_START])
     }
 
     #[test]

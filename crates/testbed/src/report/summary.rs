@@ -169,6 +169,14 @@ impl Display for Report {
             let [p50, p99, max] = [lag.p50, lag.p99, lag.max].map(format_figure);
             writeln!(formatter, "Subscribers lag p50 {p50} ms, p99 {p99} ms, max {max} ms")?;
         }
+        if let Some(delay) = self.subscriber_delay_ms.as_ref().map(|delay| delay.percentiles) {
+            let [p50, p99, max] = [delay.p50, delay.p99, delay.max].map(format_figure);
+            writeln!(
+                formatter,
+                "{:12}after the ack: p50 {p50} ms, p99 {p99} ms, max {max} ms",
+                ""
+            )?;
+        }
         self.write_replica_lags(formatter)?;
         self.write_cluster_figures(formatter)?;
         let trend = self.diagnostic_latencies.as_ref().map_or(&self.trend, |late| &late.trend);

@@ -141,6 +141,8 @@ pub struct Traffic {
     pub wait_for_results: bool,
     /// The banks 1 to this number also hold a live subscription.
     pub subscriber_count: u32,
+    /// All subscriptions disconnect at the first time, and resume at their positions at the second.
+    pub subscriber_outage_s: Option<[f64; 2]>,
     pub flood: Option<Flood>,
 }
 
@@ -190,6 +192,7 @@ impl Default for Traffic {
             conflict_ratio: 0.0,
             wait_for_results: true,
             subscriber_count: 0,
+            subscriber_outage_s: None,
             flood: None,
         }
     }

@@ -94,6 +94,11 @@ fn validate_traffic(workload: &Workload) -> Result<()> {
     let account_counts = u64::from(traffic.bank_count).max(2)..=ACCOUNT_COUNT_MAX as u64 - 1;
     check_range("traffic.account_count", traffic.account_count, account_counts)?;
     check_range("traffic.subscriber_count", traffic.subscriber_count, 0..=traffic.bank_count)?;
+    if let Some([start_s, end_s]) = traffic.subscriber_outage_s {
+        let duration_s = workload.compute_duration_s();
+        check_range("traffic.subscriber_outage_s[0]", start_s, 0.0..=duration_s)?;
+        check_range("traffic.subscriber_outage_s[1]", end_s, start_s..=duration_s)?;
+    }
     check_range("traffic.bank_zipf", traffic.bank_zipf, 0.0..=10.0)?;
     check_range("traffic.account_zipf", traffic.account_zipf, 0.0..=10.0)?;
     let [bytes_min, bytes_max] = traffic.payload_bytes;

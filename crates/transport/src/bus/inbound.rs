@@ -87,6 +87,7 @@ impl InboundConnection {
         let (close_sender, close_receiver) = oneshot::channel();
         let link_versions = matches!(peer, Peer::Node { .. }).then(|| (gate.clone(), wire_version));
         tokio::spawn(write_until_closed(
+            id,
             shared.clone(),
             waker.clone(),
             close_receiver,
@@ -271,6 +272,7 @@ async fn report_versions(shared: &SharedConnection, (gate, wire_version): (Versi
 /// The background task of a connection. It holds `_permit` for as long as the socket is open.
 /// `link_versions` is `None` for a session.
 async fn write_until_closed(
+    id: SessionId,
     shared: Arc<SharedConnection>,
     reader: Waker,
     close_receiver: oneshot::Receiver<()>,
@@ -287,7 +289,7 @@ async fn write_until_closed(
         biased;
         _ = shared.write_backlog() => disconnect(),
         Some(()) = OptionFuture::from(reports) => disconnect(),
-        () = shared.send_receipts() => {}
+        () = shared.send_receipts(id) => {}
         _ = close_receiver => {
             let state = std::mem::take(&mut *shared.lock_state());
             // Boxed, so that the task of an open connection stays small.

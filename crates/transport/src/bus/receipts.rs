@@ -5,14 +5,18 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::Response;
+use lanecast_protocol::{Response, SessionId};
 use tokio::sync::watch;
 
 use super::shared_connection::SharedConnection;
+use crate::dialer::NODE_WRITE_TIMEOUT;
 use crate::read_clock;
 
 /// Every read is followed by a receipt within this time, and each such interval has one at most.
-const RECEIPT_INTERVAL: Duration = Duration::from_millis(500);
+/// It is half of the sender's timeout.
+const RECEIPT_INTERVAL: Duration = NODE_WRITE_TIMEOUT.checked_div(2).unwrap();
+/// The connections of one phase share a wake-up. With one phase, a role would write to all peers at once.
+const PHASE_COUNT: u64 = 16;
 
 /// At the sender, whether a message has no receipt. At the receiver, whether it has read since the
 /// last one.
@@ -67,18 +71,17 @@ impl SharedConnection {
         }
     }
 
-    /// Never returns.
-    pub async fn send_receipts(&self) {
+    /// Never returns. The connection's `id` selects its phase.
+    pub async fn send_receipts(&self, id: SessionId) {
         loop {
             self.receipts.wait_for_data().await;
             self.receipts.record_receipt();
             let received_count = self.lock_state().received_message_count;
             self.lock_state().queue_message(Response::Receipt(received_count));
             self.flush_inline();
-            // The timers of all connections expire together, which costs the role one wake-up.
-            let interval_us = RECEIPT_INTERVAL.as_micros() as u64;
-            tokio::time::sleep(Duration::from_micros(interval_us - read_clock().0 % interval_us))
-                .await;
+            let now = read_clock();
+            let time = now.find_next_phase(RECEIPT_INTERVAL, id.0 % PHASE_COUNT, PHASE_COUNT);
+            tokio::time::sleep(time.duration_since(now)).await;
         }
     }
 }

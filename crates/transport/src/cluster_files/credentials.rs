@@ -289,6 +289,11 @@ fn build_provider() -> Arc<CryptoProvider> {
     let mut provider = aws_lc_rs::default_provider();
     (provider.cipher_suites)
         .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    // aws-lc uses VAES only together with AVX-512.
+    #[cfg(all(feature = "ring", target_arch = "x86_64"))]
+    if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f") {
+        provider.cipher_suites[0] = rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
+    }
     Arc::new(provider)
 }
 

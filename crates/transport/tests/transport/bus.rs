@@ -17,6 +17,7 @@ pub fn build_control(number: u64) -> NodeMessage {
 
 pub fn build_bulk(request_id: u64, batch: Batch) -> NodeMessage {
     NodeMessage::Lane(LaneMessage::Forward {
+        route: Default::default(),
         request_id,
         client_unix_ms: None,
         lanes: Vec::new(),

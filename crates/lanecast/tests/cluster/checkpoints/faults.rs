@@ -127,8 +127,9 @@ async fn replicas_without_a_snapshot_keep_the_statements_that_a_checkpoint_lacks
     config.nodes.iter_mut().for_each(|node| node.statements = false);
     let path = cluster.get_directory().get_path().join("without-statements.toml");
     fs::write(&path, config.to_toml()).unwrap();
-    run_command(cluster.build_command(CHECKPOINT).env("LANECAST_CLUSTER", path), 0).await;
-    cluster.run_operation(PRUNE).await;
+    for command in [CHECKPOINT, PRUNE] {
+        run_command(cluster.build_command(command).env("LANECAST_CLUSTER", &path), 0).await;
+    }
     trim_positions(&cluster, "trimmed").await;
     let statements = read_statements(&cluster, REPLICA_NAMES[0]).await;
     cluster.run_operation("snapshot").await;

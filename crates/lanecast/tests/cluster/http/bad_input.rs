@@ -29,6 +29,12 @@ pub async fn check_invalid_postings(cluster: &TestCluster) {
             assert_eq!(actual, json!(["invalid", "amount", index]), "amount={amount}: {error}");
         }
     }
+    let batch = json!({"transactions": [valid, {}, valid, 7, {"transaction_id": ""}]});
+    let error = bank.post_json("batches", &batch, 400).await;
+    let [second, third] = &error["further_errors"].as_array().unwrap()[..] else {
+        panic!("{error}")
+    };
+    assert_eq!([&error["index"], &second["index"], &third["index"]], [1, 3, 4]);
     let error =
         bank.post_json("batches", &json!({"transactions": vec![&valid; 10_001]}), 400).await;
     assert!(error["error"].as_str().unwrap().contains("limit of 10000"), "{error}");

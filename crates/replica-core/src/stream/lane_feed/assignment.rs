@@ -9,7 +9,7 @@ use std::time::Duration;
 use lanecast_protocol::{Endpoint, LogIndex, SourceChange};
 
 use super::LaneFeed;
-use crate::stream::range::{LIVE_ENTRY_COUNT, Overdue, Range};
+use crate::stream::range::{JITTER_ENTRY_COUNT, LIVE_ENTRY_COUNT, Overdue, Range};
 use crate::stream::route::{Candidate, Demand, select_source};
 use crate::stream::source::{DetectorTime, Sources, is_forwarder};
 
@@ -73,6 +73,12 @@ impl LaneFeed {
         }
     }
 
+    /// Returns whether the lane has a backlog, or lacks more entries than jitter or its credit explain.
+    pub fn is_lagging(&self) -> bool {
+        self.has_backlog
+            || (self.buffer.get_lag_count() > JITTER_ENTRY_COUNT && !self.is_credit_limited())
+    }
+
     /// Returns whether the consumer or another lane limits this lane's rate.
     fn is_credit_limited(&self) -> bool {
         self.credit.is_half_used(&self.buffer)
@@ -107,7 +113,7 @@ impl LaneFeed {
     /// Leaves a source that is silent or lacks the next entry, without waiting for a probe.
     fn replace_source(&mut self, time: DetectorTime, cause: SourceChange, sources: &mut Sources) {
         let demand = self.build_demand(time, sources);
-        let alternatives = self.route.list_alternatives(demand).iter();
+        let alternatives = self.route.list_alternatives(self.range.source, demand).iter();
         let usable = alternatives.filter(|candidate| candidate.is_usable(demand));
         if let Some(source) = select_source(usable, demand) {
             if cause == SourceChange::Silent {
@@ -140,7 +146,7 @@ impl LaneFeed {
                 (overdue, self.route.list_preferred(self.range.source))
             }
             Some(overdue) if delay < STALL_TIMEOUT => {
-                (overdue, self.route.list_alternatives(demand))
+                (overdue, self.route.list_alternatives(self.range.source, demand))
             }
             _ => {
                 let overdue = Overdue { target_index: demand.next_index, entry_rate: 0.0 };
@@ -251,7 +257,7 @@ impl LaneFeed {
             self.move_range(time, source, sources);
         } else if has_failed || self.has_backlog || !(is_late || is_preferred) {
             if has_failed {
-                self.route.record_failure(source, 0.0, demand);
+                self.route.record_failed_trial(source, demand);
             }
             sources.get_source(source).schedule_request();
             self.trial = None;

@@ -8,7 +8,7 @@ use super::*;
 /// Turns most transfers into a hold, and the next position into its post.
 fn generate_order_with_holds() -> Order {
     let mut next = None;
-    Order::generate_with(31, BATCH_COUNT, |position, random: &mut StdRng| {
+    Order::generate_with(31, BATCH_COUNT, RuleVersion(2), |position, random: &mut StdRng| {
         // The order's own ledger has no commit times, so it cannot tell how long an untimed hold lasts.
         if position < 100 {
             return draw_operation(position, random);

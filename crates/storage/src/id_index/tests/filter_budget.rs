@@ -112,6 +112,14 @@ fn higher_limit_ends_the_reads_of_the_disk_filters() {
     let disk = MemoryDisk::default();
     insert_records(&mut open_inline_index(&disk, 10_000), 0..30_000, NO_HOUR);
     let mut index = open_inline_index(&disk, 1 << 20);
+    let first_read_count = measure_reads(&mut index, None);
+    assert!(first_read_count < 1.05, "first_read_count={first_read_count}");
+    assert_records_are_found(&mut index, 0..30_000, NO_HOUR);
+    // Two steps plan the work, and each further one loads a partition.
+    let partition_count = index.shared.lock_state().filter_cache.partition_count;
+    (0..2 + LANE_COUNT as usize * partition_count)
+        .for_each(|_| index.run_background_step().unwrap());
+    assert!(measure_reads(&mut index, None) < 0.01);
     complete_background_work(&mut index);
     assert!(measure_reads(&mut index, None) < 0.01);
     let covered_count = index.get_statistics().covered_record_count;
@@ -119,6 +127,23 @@ fn higher_limit_ends_the_reads_of_the_disk_filters() {
     assert!(index.get_statistics().covered_record_count <= covered_count);
     assert!(measure_reads(&mut index, None) < 0.01);
     assert_records_are_found(&mut index, 0..60_000, NO_HOUR);
+}
+
+#[test]
+fn disk_filter_is_removed_once_it_covers_no_run() {
+    let compute_hour: ComputeHour = |number| Some(if number < 30_000 { 100 } else { 200 });
+    let disk = MemoryDisk::default();
+    insert_records(&mut open_inline_index(&disk, 10_000), 0..30_000, compute_hour);
+    let mut index = open_inline_index(&disk, 1 << 20);
+    complete_background_work(&mut index);
+    let path = index.shared.lock_state().catalog.get_disk_filter(LaneId(0)).file.path.clone();
+    assert!(index.shared.lock_state().filter_cache.memory_bytes > 0);
+    insert_records(&mut index, 30_000..60_000, compute_hour);
+    assert!(index.shared.lock_state().catalog.lanes.iter().all(|lane| lane.disk_filter.is_none()));
+    assert_eq!(index.shared.lock_state().filter_cache.memory_bytes, 0);
+    assert!(disk.modify_file(&path, |_| {}).is_err(), "path={path:?} still exists");
+    assert!(measure_reads(&mut index, compute_hour(30_000)) < 0.01);
+    assert_records_are_found(&mut index, 0..60_000, compute_hour);
 }
 
 /// The limit is 6 bits per record, where a Bloom filter of all records would pass 6% of the absent keys.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanecast_checker::{OrderSums, RealTimeSummary};
-use lanecast_protocol::{ClientId, ClusterId};
+use lanecast_protocol::{ClientId, ClusterId, TailShard};
 use serde::{Deserialize, Serialize};
 
 use super::{CheckMethod, ReplicaReport};
@@ -25,7 +25,8 @@ pub(super) struct RunIdentity {
     pub part_count: u16,
     pub bank_count: u32,
     pub check_method: CheckMethod,
-    pub replica_names: Vec<String>,
+    /// Each replica by name, with its shard.
+    pub replica_shards: BTreeMap<String, Option<TailShard>>,
 }
 
 /// The order as one part read it, and the replicas' hashes at its end.
@@ -116,16 +117,6 @@ pub fn merge_parts(
         parts.iter().fold(SubscriberSums::default(), |sums, part| sums.merge(&part.subscribers));
     violations.extend(subscribers.find_violation());
     violations.extend(check_replicas(&first.run, &sums, replicas)?);
-    // The subscriptions of all banks also show each posting's ID and payload at its position.
-    if first.run.check_method == CheckMethod::Sums
-        && subscribers.count_subscribers() < first.run.bank_count as usize
-        && !replicas.is_empty()
-        && replicas
-            .iter()
-            .all(|replica| replica.sums.is_after_snapshot() || replica.sums.has_only_results())
-    {
-        violations.push("coverage: every full replica's trace starts at a snapshot".to_owned());
-    }
     let real_time_violation = real_time.check_order(clock_skew.as_micros() as u64);
     violations.extend(real_time_violation.as_ref().map(ToString::to_string));
     let applied_count = match &first.order_record {
@@ -154,6 +145,8 @@ pub fn merge_parts(
         replica_lag_ms: Percentiles::from(&total_lag),
         subscriber_lag_ms: (subscribers.count_subscribers() > 0)
             .then(|| Percentiles::from(&subscribers.lag)),
+        subscriber_delay_ms: (subscribers.count_subscribers() > 0)
+            .then(|| subscribers.delays.build_report()),
         replicas: replica_summaries,
         ..clients.expect("there is a first part").build_report()
     };
@@ -176,7 +169,7 @@ fn check_replicas(
         );
         violations.extend_from_slice(trace_violations);
     }
-    for name in run.replica_names.iter().filter(|_| run.check_method == CheckMethod::Sums) {
+    for name in run.replica_shards.keys().filter(|_| run.check_method == CheckMethod::Sums) {
         violations.extend(match replicas.iter().find(|replica| replica.summary.name == *name) {
             Some(replica) => sums
                 .compare_with_replica(name, &replica.sums)
@@ -184,7 +177,55 @@ fn check_replicas(
             None => Some(format!("coverage: the report of {name} is missing")),
         });
     }
+    if run.check_method == CheckMethod::Sums && !replicas.is_empty() {
+        violations.extend(check_fingerprints(run, sums, replicas));
+    }
     Ok(violations)
+}
+
+/// Compares the IDs and payloads in the traces of the shards' replicas with `sums`, and checks that those
+/// traces or a full replica's cover the whole order.
+fn check_fingerprints(
+    run: &RunIdentity,
+    sums: &OrderSums,
+    replicas: &[ReplicaReport],
+) -> Vec<String> {
+    // `check_replicas` reports the traces that end early.
+    let complete = replicas.iter().filter(|replica| {
+        !replica.sums.is_after_snapshot()
+            && replica.sums.count_transactions() >= sums.count_transactions()
+    });
+    let mut is_covered = complete.clone().any(|replica| !replica.sums.has_only_results());
+    let mut shard_traces = BTreeMap::<TailShard, Vec<(&str, &OrderSums)>>::new();
+    for ReplicaReport { summary, shard_sums, .. } in complete {
+        let shard = run.replica_shards.get(&summary.name).copied().flatten();
+        if let Some((shard, shard_sums)) = shard.zip(shard_sums.as_ref()) {
+            shard_traces.entry(shard).or_default().push((summary.name.as_str(), shard_sums));
+        }
+    }
+    let mut violations = Vec::new();
+    for first_shard in shard_traces.keys().filter(|shard| shard.index == 0) {
+        let shards = TailShard::iter_all(first_shard.count).map(|shard| shard_traces.get(&shard));
+        let Some(shards) = shards.collect::<Option<Vec<_>>>() else { continue };
+        is_covered = true;
+        // Each replica is in at least one set of one replica per shard.
+        for rank in 0..shards.iter().map(|traces| traces.len()).fold(0, usize::max) {
+            let (mut names, mut applied) = (Vec::new(), OrderSums::default());
+            for (name, shard_sums) in shards.iter().map(|traces| traces[rank % traces.len()]) {
+                names.push(name);
+                applied.merge(shard_sums);
+            }
+            let violation = sums.compare_with_replica(&names.join(" + "), &applied);
+            violations.extend(violation.as_ref().map(ToString::to_string));
+        }
+    }
+    if !is_covered {
+        violations.push(
+            "coverage: neither a full replica nor a replica of each shard has a trace of the whole order"
+                .to_owned(),
+        );
+    }
+    violations
 }
 
 fn compare_orders(first: &PartReport, other: &PartReport) -> Option<String> {

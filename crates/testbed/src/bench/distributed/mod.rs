@@ -25,6 +25,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::verification::find_unexpected_answers;
 use super::{OPENING_ID_PREFIX, show_load_progress};
 use crate::cluster::{OPERATOR_NAME, ResourceUsage, StatusReader};
+use crate::interrupt::StopRequest;
 use crate::load::clock::{RunClock, RunTime, convert_from_seconds};
 use crate::load::{
     AccountLayout, AttemptLog, LoadGenerator, LoadOutcome, MachineUse, OperatorLog, build_marker,
@@ -67,6 +68,7 @@ pub struct PartOptions {
 /// What the steps of one part share.
 struct PartRun<'a> {
     options: &'a PartOptions,
+    stop_request: &'a StopRequest,
     operator: ClientCredentials,
     status_reader: StatusReader,
     clock: RunClock,
@@ -75,12 +77,13 @@ struct PartRun<'a> {
 }
 
 /// Runs one part of a workload and checks its calls. An error means that the load could not run;
-/// whatever the cluster does afterwards is a violation in the report.
-pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
+/// whatever the cluster does afterwards is a violation in the report. From the start of the phases,
+/// `stop_request` intercepts a signal, after which the part waits for nothing and reports what it has.
+pub async fn run_part(options: &PartOptions, stop_request: &StopRequest) -> Result<PartReport> {
     let PartOptions { workload, config, directory, part, .. } = options;
     validate_workload(workload, config)?;
     let bank_indexes = part.select_banks(workload)?;
-    let run = PartRun::new(options)?;
+    let run = PartRun::new(options, stop_request)?;
     let openings = run.open_accounts().await?;
     run.progress.begin_stage(format!("Connecting {} banks", bank_indexes.len()));
     let (config, directory) = (config.clone(), directory.clone());
@@ -95,12 +98,12 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
     .await?;
     let subscribers = run.connect_subscribers(&bank_indexes, &openings).await?;
     let initial_election_count = run.count_elections().await;
-    let (outcome, path) = tokio::join!(run.run_load(generator), run.measure_path());
+    let (outcome, path) =
+        tokio::join!(run.run_load(generator), stop_request.run_step(run.measure_path()));
     let (load, drained_at) = outcome?;
-
-    run.progress.begin_stage("Submitting the end marker".to_owned());
-    let marker = run.submit_operations(part.get_marker_prefix(), vec![build_marker()]).await?;
-    let (subscribers, mut violations) = run.check_subscribers(subscribers, &load.banks).await?;
+    let (election_count, marker) = tokio::join!(run.count_elections(), run.submit_marker());
+    let marker = marker?;
+    let (subscriber_logs, mut violations) = run.finish_subscriptions(subscribers).await?;
     let check_start = Instant::now();
     let operator_calls = calls::OperatorCalls::new(&openings, &marker, *part, run.phases.start);
     let check = run.check_order(operator_calls, &load.banks).await?;
@@ -111,6 +114,10 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
     let regions = &options.config.regions;
     let clients = ClientMeasurements::measure_part(&load, regions, run.phases.clone(), drained_at);
     violations.extend(clients.describe_unanswered_postings());
+    if stop_request.is_set() && !violations.is_empty() {
+        violations.insert(0, "coverage: a signal ended the part early".to_owned());
+    }
+    let subscribers = run.sum_subscriptions(&subscriber_logs, &load.banks);
     let replicas = options.config.nodes.iter().filter(|node| node.roles.contains(&Role::Replica));
     Ok(PartReport {
         run: RunIdentity {
@@ -120,7 +127,7 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
             part_count: part.count,
             bank_count: workload.traffic.bank_count,
             check_method: options.check_method,
-            replica_names: replicas.map(|node| node.name.clone()).collect(),
+            replica_shards: replicas.map(|node| (node.name.clone(), node.tail_shard)).collect(),
         },
         summary: PartSummary {
             part: part.number,
@@ -131,8 +138,8 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
         violations,
         order_record: check.order_record,
         applied_counts: check.applied_counts,
-        leader_change_count: run.count_elections().await.saturating_sub(initial_election_count),
-        path,
+        leader_change_count: election_count.saturating_sub(initial_election_count),
+        path: path.unwrap_or_default(),
         real_time: check.real_time,
         due_times: DueTimeSamples::sample_banks(&load.banks, &run.phases, part.count),
         clients,
@@ -159,8 +166,8 @@ fn validate_workload(workload: &Workload, config: &ClusterConfig) -> Result<()> 
     Ok(())
 }
 
-impl PartRun<'_> {
-    fn new(options: &PartOptions) -> Result<PartRun<'_>> {
+impl<'a> PartRun<'a> {
+    fn new(options: &'a PartOptions, stop_request: &'a StopRequest) -> Result<PartRun<'a>> {
         let clock = RunClock::start();
         let now_s = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64();
         let delay_s = options.start_at as f64 - now_s;
@@ -173,6 +180,7 @@ impl PartRun<'_> {
         let operator = ClientCredentials::load(options.directory.get_client_path(OPERATOR_NAME))?;
         Ok(PartRun {
             options,
+            stop_request,
             status_reader: StatusReader::new(&options.config, &operator)?,
             operator,
             clock,
@@ -195,6 +203,15 @@ impl PartRun<'_> {
             bail!("cannot open the accounts: {failure}");
         }
         Ok(log)
+    }
+
+    /// Returns the log of the end marker, which has no answer if the part is stopped first.
+    async fn submit_marker(&self) -> Result<OperatorLog> {
+        self.progress.begin_stage("Submitting the end marker".to_owned());
+        let id_prefix = self.options.part.get_marker_prefix();
+        let submission = self.submit_operations(id_prefix.clone(), vec![build_marker()]);
+        let log = self.stop_request.run_step(submission).await;
+        log.unwrap_or_else(|| Ok(OperatorLog::new(id_prefix, vec![build_marker()])))
     }
 
     async fn submit_operations(
@@ -243,16 +260,24 @@ impl PartRun<'_> {
         self.phases.end + convert_from_seconds(wait.as_secs_f64())
     }
 
+    /// Returns `timeout` plus the time for which other parts may still wait for answers.
+    fn compute_final_timeout(&self) -> Duration {
+        let drain_us = self.get_drain_deadline().saturating_sub(self.clock.read_time());
+        Duration::from_micros(drain_us.into()) + self.options.timeout
+    }
+
     /// Runs the phases, and returns the records and the time at which the clients stopped.
     async fn run_load(&self, generator: LoadGenerator) -> Result<(LoadOutcome, RunTime)> {
         generator.start_load(self.phases.start);
         let drain = async {
+            self.clock.sleep_until(self.phases.start).await;
+            self.stop_request.intercept_next_signal();
             generator.wait_until_drained().await;
             // A part that finishes early must not disturb the others with its check.
             self.clock.sleep_until(self.phases.end).await;
         };
         tokio::select! {
-            () = drain => {}
+            _ = self.stop_request.run_step(drain) => {}
             () = self.clock.sleep_until(self.get_drain_deadline()) => {}
             never = show_load_progress(&generator, self.clock, &self.phases, &self.progress) => {
                 match never {}

@@ -51,8 +51,9 @@ impl PartRun<'_> {
 
     /// Returns once the replicas' traces hold every transaction that this part submitted.
     async fn sum_calls(&self, clients: &[&dyn ClientCalls]) -> OrderCheck {
-        let findings = sum_answers(clients);
         let (_, mut violations) = self.wait_for_replicas(Position(0)).await;
+        self.progress.begin_stage("Summing the answers".to_owned());
+        let findings = sum_answers(clients);
         violations.extend(findings.violations.iter().map(ToString::to_string));
         OrderCheck {
             violations,
@@ -64,11 +65,14 @@ impl PartRun<'_> {
 
     async fn wait_for_replicas(&self, end: Position) -> (ClusterStatus, Vec<String>) {
         self.progress.begin_stage("Waiting for the replicas to reach the head".to_owned());
+        let (deadline, stop_request) =
+            (Instant::now() + self.compute_final_timeout(), self.stop_request);
         let check = ConvergenceCheck {
             config: &self.options.config,
             reader: &self.status_reader,
             down_nodes: &[],
             stall_timeout: self.options.timeout,
+            is_cancelled: &|| stop_request.is_set() || Instant::now() >= deadline,
         };
         check.wait_for_convergence(end).await
     }
@@ -144,7 +148,13 @@ impl OrderReader<'_> {
         let mut cause = "the tail does not advance".to_owned();
         while self.tail.get_next_position() < end || !self.missing_markers.is_empty() {
             let position = self.tail.get_next_position();
-            match timeout_at(stall_deadline, self.tail.receive()).await {
+            let read = timeout_at(stall_deadline, self.tail.receive());
+            let Some(outcome) = run.stop_request.run_step(read).await else {
+                return Ok(Some(format!(
+                    "coverage: the order was read only to position={position}"
+                )));
+            };
+            match outcome {
                 Ok(Ok(_)) if self.tail.get_next_position() == position => continue,
                 Ok(Ok(batch)) => {
                     self.check_batch(&batch);

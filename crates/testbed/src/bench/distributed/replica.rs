@@ -17,6 +17,7 @@ pub struct ReplicaReport {
     pub(super) summary: ReplicaSummary,
     pub(super) apply_times: ApplyTimes,
     pub(super) sums: OrderSums,
+    pub(super) shard_sums: Option<OrderSums>,
     pub(super) violations: Vec<String>,
 }
 
@@ -39,6 +40,7 @@ pub fn summarize_traces(
         },
         apply_times: ApplyTimes::new(&trace.timelines, start_us),
         sums: trace.sums,
+        shard_sums: trace.shard_sums,
         violations: trace.violations.iter().map(ToString::to_string).collect(),
     });
     Ok(reports.collect())

@@ -1,13 +1,11 @@
 //! The subscriptions of a part's banks.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use lanecast_protocol::{ClientId, IdStatus, Position};
 
 use super::{PartOptions, PartRun};
 use crate::bench::find_end;
-use crate::load::{AccountLayout, BankLog, OperatorLog, POLL_INTERVAL, Subscribers};
+use crate::load::{AccountLayout, BankLog, OperatorLog, POLL_INTERVAL, SubscriberLog, Subscribers};
 use crate::report::SubscriberSums;
 
 impl PartRun<'_> {
@@ -19,35 +17,48 @@ impl PartRun<'_> {
         let PartOptions { workload, config, directory, .. } = self.options;
         let client_ids = (bank_indexes.iter().map(|&index| ClientId(index as u32 + 1)))
             .filter(|client_id| client_id.0 <= workload.traffic.subscriber_count);
-        Subscribers::connect_banks(client_ids, find_end(&[openings]), config, directory, self.clock)
-            .await
+        let from = find_end(&[openings]);
+        let subscribers =
+            Subscribers::connect_banks(client_ids, from, config, directory, self.clock).await?;
+        subscribers.schedule_outage(&workload.traffic, self.phases.start);
+        Ok(subscribers)
     }
 
-    /// Waits until the subscribers have passed the markers of all parts. Returns the part's sums
-    /// and violations.
-    pub(super) async fn check_subscribers(
+    /// Waits until the subscribers have passed the markers of all parts. Returns their logs and the
+    /// violations.
+    pub(super) async fn finish_subscriptions(
         &self,
         subscribers: Subscribers,
-        banks: &[BankLog],
-    ) -> Result<(SubscriberSums, Vec<String>)> {
-        let (traffic, timeout) = (&self.options.workload.traffic, self.options.timeout);
-        if traffic.subscriber_count == 0 {
+    ) -> Result<(Vec<SubscriberLog>, Vec<String>)> {
+        if self.options.workload.traffic.subscriber_count == 0 {
             return Ok(Default::default());
         }
         self.progress.begin_stage("Waiting for the subscribers".to_owned());
-        let drain_us = self.get_drain_deadline().saturating_sub(self.clock.read_time());
-        let marker_timeout = Duration::from_micros(drain_us.into()) + timeout;
-        let Ok(end) = tokio::time::timeout(marker_timeout, self.wait_for_markers()).await else {
-            let violation = "coverage: the end marker of a part is missing".to_owned();
-            return Ok((SubscriberSums::default(), vec![violation]));
+        let markers = tokio::time::timeout(self.compute_final_timeout(), self.wait_for_markers());
+        let end = match self.stop_request.run_step(markers).await {
+            Some(Ok(Ok(end))) => Ok(end),
+            Some(Ok(Err(error))) => {
+                Err(format!("coverage: cannot look up the end markers: {error}"))
+            }
+            Some(Err(_)) | None => Err("coverage: the end marker of a part is missing".to_owned()),
         };
-        let logs = subscribers.finish_logs(end?, timeout).await?;
-        let failures = logs.iter().filter_map(|log| {
-            let failure = log.failure.as_ref()?;
-            Some(format!("subscription: client_id={} failed: {failure}", log.client_id))
-        });
+        if let Ok(end) = end {
+            let wait = subscribers.wait_for_position(end, self.options.timeout);
+            self.stop_request.run_step(wait).await;
+        }
+        let logs = subscribers.finish_logs().await?;
+        let violation = end.map_or_else(Some, |end| describe_incomplete_logs(&logs, end));
+        Ok((logs, Vec::from_iter(violation)))
+    }
+
+    pub(super) fn sum_subscriptions(
+        &self,
+        logs: &[SubscriberLog],
+        banks: &[BankLog],
+    ) -> SubscriberSums {
+        let traffic = &self.options.workload.traffic;
         let (layout, count) = (AccountLayout::new(traffic), traffic.subscriber_count as usize);
-        Ok((SubscriberSums::sum_part(&logs, banks, layout, count), failures.take(1).collect()))
+        SubscriberSums::sum_part(logs, banks, layout, count, self.phases.start)
     }
 
     /// Returns the position after the last marker.
@@ -68,4 +79,15 @@ impl PartRun<'_> {
             }
         }
     }
+}
+
+fn describe_incomplete_logs(logs: &[SubscriberLog], end: Position) -> Option<String> {
+    let mut incomplete = logs.iter().filter(|log| log.failure.is_some() || log.positions.end < end);
+    let SubscriberLog { client_id, positions, failure, .. } = incomplete.next()?;
+    let outcome = match failure {
+        Some(failure) => format!("failed: {failure}"),
+        None => format!("stopped at position={}, before the end at {end}", positions.end),
+    };
+    let count = 1 + incomplete.count();
+    Some(format!("subscription: client_id={client_id} {outcome} (count={count})"))
 }

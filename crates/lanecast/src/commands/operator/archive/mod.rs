@@ -4,8 +4,10 @@ mod checkpoint;
 
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
-use lanecast_archive::{Archive, ArchiveStart, Checkpoint, PruneOutcome, list_variables};
+use anyhow::{Context, Result, bail};
+use lanecast_archive::{
+    Archive, ArchiveError, ArchiveStart, Checkpoint, PruneOutcome, list_variables,
+};
 use lanecast_protocol::{ClusterConfig, CommitTime, Position};
 use lanecast_transport::load_cluster_config;
 
@@ -23,6 +25,9 @@ pub enum Command {
         /// Keep at least the transactions from this position or RFC 3339 commit time on.
         #[arg(long, value_name = "POSITION|TIME", value_parser = parse_bound)]
         before: PruneBound,
+        /// Also delete history whose checkpoints have no statements. A restore then lacks those statements.
+        #[arg(long)]
+        discard_statements: bool,
     },
 }
 
@@ -46,7 +51,9 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
     build_reader_runtime()?.block_on(async {
         match command {
             Command::Checkpoint(arguments) => checkpoint::write_checkpoints(arguments).await,
-            Command::Prune { flags, before } => prune_archive(&flags, before).await,
+            Command::Prune { flags, before, discard_statements } => {
+                prune_archive(&flags, before, discard_statements).await
+            }
         }
     })?;
     Ok(ExitCode::SUCCESS)
@@ -58,14 +65,30 @@ pub(super) fn open_archive(config: &ClusterConfig) -> Result<Archive> {
     Ok(Archive::open(url, list_variables())?)
 }
 
-async fn prune_archive(flags: &OperatorFlags, before: PruneBound) -> Result<()> {
+async fn prune_archive(
+    flags: &OperatorFlags,
+    before: PruneBound,
+    discard_statements: bool,
+) -> Result<()> {
     let config = load_cluster_config(&flags.cluster)?;
     let is_eligible = |checkpoint: &Checkpoint| match before {
         PruneBound::Position(position) => checkpoint.position <= position,
         PruneBound::Time(time) => checkpoint.time < time,
     };
-    let PruneOutcome { start, removed_object_count } =
-        open_archive(&config)?.prune_history(config.cluster_id, is_eligible).await?;
+    let requires_statements =
+        !discard_statements && config.nodes.iter().any(|node| node.statements);
+    let archive = open_archive(&config)?;
+    let PruneOutcome { start, removed_object_count } = match archive
+        .prune_history(config.cluster_id, requires_statements, is_eligible)
+        .await
+    {
+        Err(error @ ArchiveError::StatementsNotArchived { .. }) => bail!(
+            "{error}, and a replica keeps statements. Move its manifest and all later ones out of \
+                 checkpoints/manifests/, and run `archive checkpoint` with this cluster file. To prune \
+                 without those statements, add --discard-statements."
+        ),
+        outcome => outcome?,
+    };
     match start {
         Some(ArchiveStart { number, position, .. }) => println!(
             "The archive starts at position {position}, with checkpoint {number}. Removed \

@@ -56,7 +56,7 @@ final class BatchSender extends Thread {
         }
     }
 
-    /** Returns normally if all calls are finished, or an invalid one has kept the others from being submitted. */
+    /** Returns normally if all calls are finished, or invalid ones have kept the others from being submitted. */
     private void sendBatch(NodePool.Node node, long deadline) throws IOException, InterruptedException {
         var body = new AtomicReference<>(encodeBatch());
         // The HTTP client takes the body once it has a connection. After a failure, it can no longer take it.
@@ -107,13 +107,18 @@ final class BatchSender extends Thread {
         Status status = response.statusCode() == 408 ? Status.UNAVAILABLE : Status.parseName(answer.getText("status"));
         String error = answer.getText("error");
         if (answer.findLong("index").isPresent()) {
-            Call call = unfinishedCalls.get((int) answer.getLong("index"));
-            call.recordStatus(status, error);
-            call.completeFuture(error);
+            refuseCall(status, answer);
+            answer.getRows("further_errors").forEach(row -> refuseCall(status, row));
             return;
         }
         unfinishedCalls.forEach(call -> call.recordStatus(status, error));
         NodePool.throwError(response, answer);
+    }
+
+    private void refuseCall(Status status, Row refusal) {
+        Call call = unfinishedCalls.get((int) refusal.getLong("index"));
+        call.recordStatus(status, refusal.getText("error"));
+        call.completeFuture(null);
     }
 
     private void handleOutcomes(HttpResponse<?> response, List<Outcome> outcomes) throws IOException {

@@ -98,6 +98,22 @@ class ClientTest {
     }
 
     @Test
+    void manyInvalidPostingsMakeNoValidOneTimeOut() throws Exception {
+        cluster.openAccounts(110);
+        List<CompletableFuture<Outcome>> futures = new ArrayList<>();
+        for (int index = 0; index < 100_000; index++) {
+            futures.add(payer.submit(Posting.transfer("mixed-" + index, 110, 111, index % 10 == 0 ? 1 : -index)));
+        }
+        for (int index = 0; index < futures.size(); index++) {
+            Outcome outcome = futures.get(index).join();
+            assertEquals("mixed-" + index, outcome.getTransactionId());
+            assertTrue(index % 10 == 0 ? outcome.isPosted() : outcome.getStatus() == Status.INVALID
+                    && outcome.findError().orElseThrow().contains("amount \"-" + index + "\""), outcome::toString);
+        }
+        assertEquals(10_000, fetchBalance(111));
+    }
+
+    @Test
     void largeValuesAndBinaryMemosArriveUnchanged() throws Exception {
         long account = -10;
         long amount = (1L << 53) + 1;

@@ -1,10 +1,12 @@
 # A cut between two regions stops a bank that runs outside its home region
 
-**Open. Found by** a model testing partial partitions on processes.
+**Closed:** [followers relay the requests](../forward-relay.md).
+
+**Found by** a model testing partial partitions on processes.
 
 **How it showed.** A bank with the home region east runs in central, and reaches only central's gateway. East and central are cut from each other, and west
 reaches both. All its calls were `unavailable` for the 30 s observed, with `--gateway-count 2` and with a gateway in every lane node. That gateway reaches an
-aggregator and two members of each lane, so [the fault model](../docs/guarantees.md#fault-model) promises service. Nothing is lost, and central's own bank is served.
+aggregator and two members of each lane, so [the fault model](../../docs/guarantees.md#fault-model) promises service. Nothing is lost, and central's own bank is served.
 
 **Cause.** A gateway forwards only to a leader that it reaches. `compare_gateway_regions` assumes that a lane's banks use the gateways of their home regions.
 East's leader reaches those, so it finds west's member no better.
@@ -29,8 +31,3 @@ attempts, and the leader would count that region as one of its clients', with a 
 
 **Tests.** Expected failures in `persistent_cuts.rs`: `bank_outside_its_home_region_is_served_with_gateways_in_two_regions` and
 `bank_outside_its_home_region_is_served_with_gateways_in_all_regions`. With the first attempt, both run to their end.
-
-## An unfinished fix
-
-`git show dd836014:journal/patches/relay-and-move.patch | git am -3` applies it. Followers relay submissions, but not lookups, and a move ends before an emptied voter returns. The simulator's scenarios pass
-with it, the expected failures included. Seed 434 fails, for an unknown cause, and there is no process test.

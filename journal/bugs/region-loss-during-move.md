@@ -1,9 +1,11 @@
 # The loss of a region during a move within it stopped the order
 
+**Closed.** The part that is marked as open below was fixed by [ending the move first](../move-before-replacement.md).
+
 - **Found by** a model checking a record of clients' requests, in 4 of 4 aimed runs, with three and five members.
 - **How it showed:** the region failed between the addition of the new voter and the removal of the old one, which took 70 to 570 ms per lane. The order stopped until the region
   returned, or until `lane recover`. Nothing was lost.
-- **Cause:** the voters were then 2 + 1 + 1, and the other regions held exactly half. [The design](member-moves.md) considered only the loss of one node.
+- **Cause:** the voters were then 2 + 1 + 1, and the other regions held exactly half. [The design](../member-moves.md) considered only the loss of one node.
 - **Fix:** the addition starts a joint configuration. For a move from A to D it lists `A B C D B C`. More than half of that list is exactly a majority of `A B C` together
   with one of `B C D`. Entries, checkpoints and marks keep their encoding and their counting rule, and an addition of 0.2.0 keeps its meaning.
 - **Tests:** `loss_of_a_region_during_a_move_within_it_leaves_a_majority`, `delivery_continues_after_the_loss_of_any_region_at_any_step_of_a_move`,
@@ -38,8 +40,3 @@ With the direct steps allowed, `joint_removal_of_common_voter` finds a divergenc
 
 - Removing the old voter first only shifts the window to the loss of any other member.
 - Deriving the pair from ranks: they come from the cluster file, about which nodes may disagree, and an addition of 0.2.0 would change its meaning after an unsafe step has followed it.
-
-## An unfinished fix
-
-`git show dd836014:journal/patches/relay-and-move.patch | git am -3` applies it. Followers relay submissions, but not lookups, and a move ends before an emptied voter returns. The simulator's scenarios pass
-with it, the expected failures included. Seed 434 fails, for an unknown cause, and there is no process test.
