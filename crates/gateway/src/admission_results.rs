@@ -79,7 +79,12 @@ impl Gateway {
             if leader.region == self.region {
                 self.cutoff.record_sample(cutoff);
             }
-            let forward_queue = excess.saturating_sub(timing.round_trip);
+            // Below cluster version 4, a leader states no round trip.
+            let round_trip = match timing.round_trip.is_zero() {
+                true => self.config.get_round_trip(&self.region, &leader.region),
+                false => timing.round_trip,
+            };
+            let forward_queue = excess.saturating_sub(round_trip);
             forward.queue_delay = forward_queue + timing.append_queue;
             let longest_queue = forward_queue.max(timing.append_queue);
             self.congestion.record_queue_delay(leader.id, longest_queue, count);

@@ -15,12 +15,12 @@ use serde::{Deserialize, Serialize};
 pub struct ClusterVersion(pub u16);
 
 impl ClusterVersion {
-    /// The version until a control record raises it. Earlier releases have no cluster version.
+    /// The version of a cluster that 0.4.0 or an earlier release created, until a control record raises it. Earlier releases have no cluster version.
     pub const FIRST: ClusterVersion = ClusterVersion(3);
     /// The highest version of the previous release. Its nodes can run beside this binary.
     pub const LOWEST: ClusterVersion = ClusterVersion(3);
     /// Raise it when a release adds a message between nodes or a stored format.
-    pub const HIGHEST: ClusterVersion = ClusterVersion(3);
+    pub const HIGHEST: ClusterVersion = ClusterVersion(4);
 
     /// Checks that `subject`, which supports the versions up to `highest`, may run under this version.
     pub fn check_support(self, subject: &str, highest: ClusterVersion) -> Result<(), String> {

@@ -2,21 +2,36 @@
 //!
 //! An encoded message is its fields in the postcard format, one little-endian `u32` length per
 //! batch that it contains, and then those batches. Batches are never copied in either direction.
-//! The length of a [`StoredBatch`] has the flag of its format.
+//! A [`MessageExtension`] precedes the fields, after `EXTENSION_TAG`. The length of a [`StoredBatch`] has the flag of its format.
 
 use bytes::Bytes;
 use postcard::DeserializerError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Batch, BatchFormat, StoredBatch};
+use crate::{Batch, BatchFormat, MessageExtension, StoredBatch};
 
+/// No variant of a message with extensions has this index.
+const EXTENSION_TAG: u8 = 0x7e;
 const COMPRESSED_FLAG: u32 = 1 << 31;
 const COLUMNS_FLAG: u32 = 1 << 30;
 const PARTIAL_FLAG: u32 = COMPRESSED_FLAG | COLUMNS_FLAG;
 
 /// A value with a wire or disk encoding.
 pub trait Message: Serialize + DeserializeOwned {
+    /// Whether the type implements the next two methods.
+    const HAS_EXTENSIONS: bool = false;
+
+    /// Resets the `#[serde(skip)]` fields that a later wire version has added, and returns them unless they were default.
+    fn take_extension(&mut self) -> Option<MessageExtension> {
+        None
+    }
+
+    /// Sets those fields. Returns `false` if `extension` belongs to another variant.
+    fn apply_extension(&mut self, _extension: MessageExtension) -> bool {
+        false
+    }
+
     /// Calls `visit` with each `#[serde(skip)]` batch in the message, in a fixed order.
     fn visit_batches(&mut self, _visit: &mut dyn FnMut(&mut Batch)) {}
 
@@ -46,6 +61,10 @@ pub enum DecodeError {
 
 /// Encodes `message` as the bytes appended to `head`, followed by those appended to `batches`.
 pub fn encode_message<M: Message>(mut message: M, head: &mut Vec<u8>, batches: &mut Vec<Bytes>) {
+    if let Some(extension) = message.take_extension() {
+        postcard::to_extend(&(EXTENSION_TAG, extension), head)
+            .expect("extensions are serializable");
+    }
     postcard::to_extend(&message, head).expect("messages are serializable");
     let mut add_batch = |bytes: &Bytes, flag: u32| {
         head.extend_from_slice(&(bytes.len() as u32 | flag).to_le_bytes());
@@ -86,10 +105,29 @@ fn describe_field_error<P, F>(error: &DeserializerError<P, F>, frame_bytes: usiz
     format!("{cause} (frame_bytes={frame_bytes})")
 }
 
+/// Returns the value at the start of `bytes`, which are a part of a frame of `frame_bytes`, and the rest.
+fn take_fields<T: DeserializeOwned>(
+    bytes: &[u8],
+    frame_bytes: usize,
+) -> Result<(T, &[u8]), DecodeError> {
+    postcard::take_from_bytes(bytes)
+        .map_err(|error| DecodeError::MalformedFields(describe_field_error(&error, frame_bytes)))
+}
+
 /// Decodes exactly one message. Its batches share the allocation of `frame`.
 pub fn decode_message<M: Message>(frame: &Bytes) -> Result<M, DecodeError> {
-    let (mut message, rest) = postcard::take_from_bytes::<M>(frame)
-        .map_err(|error| DecodeError::MalformedFields(describe_field_error(&error, frame.len())))?;
+    let (extension, fields) = match frame.split_first() {
+        Some((&EXTENSION_TAG, rest)) if M::HAS_EXTENSIONS => {
+            take_fields(rest, frame.len()).map(|(extension, rest)| (Some(extension), rest))?
+        }
+        _ => (None, &frame[..]),
+    };
+    let (mut message, rest) = take_fields::<M>(fields, frame.len())?;
+    if let Some(extension) = extension
+        && !message.apply_extension(extension)
+    {
+        return Err(DecodeError::MalformedFields(format!("{extension:?} extends another message")));
+    }
     let mut plain_count = 0;
     message.visit_batches(&mut |_| plain_count += 1);
     let mut batch_count = plain_count;

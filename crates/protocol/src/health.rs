@@ -36,8 +36,10 @@ pub struct HealthReport {
     pub timeout_us: u32,
     pub is_degraded: bool,
     /// Whether the sender lacks more committed entries of some lane than an election would give it.
+    #[serde(skip)]
     pub is_catching_up: bool,
     /// Whether the sender's appends have queued for most of a recent second.
+    #[serde(skip)]
     pub is_saturated: bool,
     /// The last round of the sender's summaries.
     pub complete_round: Round,

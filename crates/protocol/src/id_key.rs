@@ -7,7 +7,8 @@ use siphasher::sip128::{Hasher128, SipHasher13};
 use twox_hash::XxHash3_64;
 
 use crate::{
-    ClusterId, IdHour, IdPolicies, IdPolicy, IdTime, LaneId, Position, RuleVersion, Transaction,
+    ClusterId, ClusterVersion, IdHour, IdPolicies, IdPolicy, IdTime, LaneId, Position, RuleVersion,
+    Transaction,
 };
 
 /// The keyed 128-bit hash of a (client, transaction ID) pair. Its bits are uniformly distributed,
@@ -174,6 +175,15 @@ impl ClusterId {
         let fields = self.decode_fields().filter(|_| name == "ledger");
         fields.map_or(RuleVersion::FIRST, |(_, version)| version)
     }
+
+    /// Returns the cluster version before any control record. The ledger's version shows which release created
+    /// the cluster, and no earlier one can join it.
+    pub fn get_initial_cluster_version(self) -> ClusterVersion {
+        match self.get_initial_rule_version("ledger").0 {
+            ..=2 => ClusterVersion::FIRST,
+            _ => ClusterVersion(4),
+        }
+    }
 }
 
 #[cfg(test)]
@@ -188,6 +198,7 @@ mod tests {
             assert_eq!(id.get_key_check(), Some(key_check));
             let versions = ["ledger", "other"].map(|name| id.get_initial_rule_version(name));
             assert_eq!(versions, [version, RuleVersion::FIRST]);
+            assert_eq!(id.get_initial_cluster_version().0, if version.0 < 3 { 3 } else { 4 });
         }
         assert_eq!(ClusterId([7; 16]).get_initial_rule_version("ledger"), RuleVersion::FIRST);
         assert_ne!(IdHasher::new(&[6; 16]).compute_key_check(), key_check);

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AggregatorMessage, Batch, ConsensusMessage, Entry, FeedCursor, FeedEntries, GatewayMessage,
-    IdQuery, LaneMessage, Message, RelayMessage, ReplicaMessage, Role, SnapshotMessage,
-    StoredBatch, Summary,
+    IdQuery, LaneMessage, Message, MessageExtension, RelayMessage, ReplicaMessage, Role,
+    SnapshotMessage, StoredBatch, Summary,
 };
 
 pub const SUBSCRIPTION_RENEWAL: Duration = Duration::from_millis(100);
@@ -162,6 +162,16 @@ impl NodeMessage {
 }
 
 impl Message for NodeMessage {
+    const HAS_EXTENSIONS: bool = true;
+
+    fn take_extension(&mut self) -> Option<MessageExtension> {
+        self.remove_added_fields()
+    }
+
+    fn apply_extension(&mut self, extension: MessageExtension) -> bool {
+        self.set_added_fields(extension)
+    }
+
     fn visit_batches(&mut self, visit: &mut dyn FnMut(&mut Batch)) {
         if let NodeMessage::Lane(
             LaneMessage::Forward { batch, .. }

@@ -50,6 +50,7 @@ pub enum LaneMessage {
     /// a gateway process, and a lane process ignores a request that does not follow the last one.
     /// `client_unix_ms` is the latest reading of the clients' wall clocks, if each transaction has one.
     Forward {
+        #[serde(skip)]
         route: ForwardRoute,
         request_id: u64,
         client_unix_ms: Option<u64>,
@@ -128,13 +129,15 @@ pub enum GatewayMessage {
     /// remained of the round when they were decided, plus the whole rounds for which they were deferred.
     /// `held_us` is how long the request had waited for a peer to
     /// confirm the time, which is part of its path and no queue. So is `round_trip_us`, that of small messages
-    /// to the gateway's region. `append_queue_us` is how long the sender's appends queue on their way to a majority.
+    /// to the gateway's region, or 0 if it is not stated. `append_queue_us` is how long the sender's appends queue on their way to a majority.
     AdmissionResults {
         request_id: u64,
         admission_results: Vec<AdmissionResult>,
         slack_us: Option<u32>,
         held_us: u32,
+        #[serde(skip)]
         round_trip_us: u32,
+        #[serde(skip)]
         append_queue_us: u32,
         checksum: crate::AdmissionChecksum,
     },
@@ -214,8 +217,12 @@ pub enum ReplicaMessage {
     Archive(ArchiveMessage),
     /// The reply to [`LaneMessage::RetentionReport`] of a node that has committed a horizon or a policy.
     IdExpiry(IdExpiry),
-    /// From a replica: asks for the latest hashes. With `is_subscription`, those of each later round follow.
-    HashesRequest { state_machine: String, is_subscription: bool },
+    /// From a replica: asks for the latest hashes. Unless `is_poll`, those of each later round follow.
+    HashesRequest {
+        state_machine: String,
+        #[serde(skip)]
+        is_poll: bool,
+    },
     /// From a replica: its hashes after the last rounds, ascending. `origin` is as in `SampleReply`.
     Hashes { state_machine: String, origin: Option<NodeId>, hashes: Vec<AppliedHashes> },
 }

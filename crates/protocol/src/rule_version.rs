@@ -20,7 +20,7 @@ pub struct RuleVersion(pub u32);
 impl RuleVersion {
     pub const FIRST: RuleVersion = RuleVersion(1);
     /// The ledger's version at position 0 of a cluster that this release creates.
-    pub const NEW_LEDGER: RuleVersion = RuleVersion(2);
+    pub const NEW_LEDGER: RuleVersion = RuleVersion(3);
 }
 
 impl Default for RuleVersion {

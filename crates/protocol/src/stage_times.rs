@@ -15,7 +15,7 @@ pub const STAGE_BOUNDS_US: [u64; 31] = [
     125_000, 150_000, 200_000, 300_000, 500_000, 1_000_000,
 ];
 
-/// In the order of the path. An *age* counts from the end of a round on the round clock, without a region's offset.
+/// Through `Step`, in the order of the path. Variants are encoded by index, so append new ones. An *age* counts from the end of a round on the round clock, without a region's offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
@@ -39,10 +39,6 @@ pub enum Stage {
     MarkTransit,
     /// Root aggregator: the age of a round when one lane has committed it.
     LaneCommitAge,
-    /// Root aggregator: the age of a round when half of the lanes have committed it.
-    HalfCommitAge,
-    /// Root aggregator: the age of a round when nine tenths of the lanes have.
-    MostCommitAge,
     /// Root aggregator: the age of a round when the slowest lane has.
     RoundAge,
     /// Lane: the age of a round when its first summary arrives.
@@ -53,6 +49,10 @@ pub enum Stage {
     ResultWait,
     /// Any role: one step with its writes, such as those of summaries or answers.
     Step,
+    /// Root aggregator: the age of a round when half of the lanes have committed it.
+    HalfCommitAge,
+    /// Root aggregator: the age of a round when nine tenths of the lanes have.
+    MostCommitAge,
 }
 
 impl fmt::Display for Stage {

@@ -349,7 +349,8 @@ impl Confirmer {
             let state_machine = self.state_machine.clone();
             let is_subscription =
                 needs_stream && self.subscription.iter_selected(now).any(|other| other == peer);
-            let request = ReplicaMessage::HashesRequest { state_machine, is_subscription };
+            let request =
+                ReplicaMessage::HashesRequest { state_machine, is_poll: !is_subscription };
             outbox.send_message(peer, request);
         }
     }

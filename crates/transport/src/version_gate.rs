@@ -7,10 +7,14 @@ use lanecast_protocol::{ClusterVersion, ClusterVersionStatus};
 use tokio::sync::watch;
 
 /// All views of a process share it. Its version never decreases.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct VersionGate(watch::Sender<ClusterVersion>);
 
 impl VersionGate {
+    pub fn new(initial_version: ClusterVersion) -> VersionGate {
+        VersionGate(watch::Sender::new(initial_version))
+    }
+
     pub fn get_status(&self) -> ClusterVersionStatus {
         ClusterVersionStatus { active: *self.0.borrow(), highest: ClusterVersion::HIGHEST }
     }

@@ -44,14 +44,8 @@ impl NodeView {
         credentials: NodeCredentials,
         generation: watch::Sender<GenerationState>,
     ) -> Result<Arc<NodeView>, SetupError> {
-        NodeView::build(
-            config,
-            node,
-            credentials,
-            generation,
-            Arc::default(),
-            VersionGate::default(),
-        )
+        let version_gate = VersionGate::new(config.cluster_id.get_initial_cluster_version());
+        NodeView::build(config, node, credentials, generation, Arc::default(), version_gate)
     }
 
     /// Returns the next view of the same process.

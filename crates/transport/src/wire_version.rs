@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::Subject;
 
 /// Raise the end when a release adds a client message, and the start when it drops or changes one.
-pub(crate) const CLIENT_WIRE_VERSIONS: RangeInclusive<u16> = 2..=3;
-/// A version only appends variants, and a node sends those only once that cluster version is active. So
+pub(crate) const CLIENT_WIRE_VERSIONS: RangeInclusive<u16> = 2..=4;
+/// A version only appends variants and extensions, and a node sends those only once that cluster version is active. So
 /// a queued message is valid on any connection that the [`crate::version_gate`] permits.
 pub(crate) const NODE_WIRE_VERSIONS: RangeInclusive<u16> =
     ClusterVersion::LOWEST.0..=ClusterVersion::HIGHEST.0;
@@ -31,9 +31,9 @@ pub(crate) enum VersionOffer {
 }
 
 impl VersionOffer {
-    /// A client may send any request of its release, so it offers only the latest version.
+    /// A client may send any request of its release, so it offers only the versions that have them all.
     pub const CLIENT: VersionOffer =
-        VersionOffer::Range { min: *CLIENT_WIRE_VERSIONS.end(), max: *CLIENT_WIRE_VERSIONS.end() };
+        VersionOffer::Range { min: 3, max: *CLIENT_WIRE_VERSIONS.end() };
     pub const NODE: VersionOffer =
         VersionOffer::Range { min: *NODE_WIRE_VERSIONS.start(), max: *NODE_WIRE_VERSIONS.end() };
 

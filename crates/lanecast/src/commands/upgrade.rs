@@ -164,7 +164,10 @@ impl Survey {
     fn get_cluster_version(&self) -> ClusterVersion {
         let learned = self.nodes.values().map(|node| node.versions.active);
         let committed = self.state.as_ref().map(ControlState::get_cluster_version);
-        committed.or(learned.max()).unwrap_or_default()
+        committed
+            .or(learned.max())
+            .unwrap_or_default()
+            .max(self.cluster_id.get_initial_cluster_version())
     }
 
     /// Returns the highest cluster version that any node supports, if that is above the active one.

@@ -1,5 +1,5 @@
 //! Upgrades from this build to the one that `tests/next-release/build` makes, which has cluster
-//! version 4 and a third rule version of the ledger.
+//! version 5 and a fourth rule version of the ledger.
 
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
@@ -21,10 +21,10 @@ use crate::statements::base_snapshot::{
 use crate::statements::{check_bank, run_business_day};
 use crate::support::*;
 
-/// Rule version 3 of the next release rejects a transfer of a larger amount.
+/// Rule version 4 of the next release rejects a transfer of a larger amount.
 const TRANSFER_AMOUNT_MAX: u64 = 800;
-/// The next release logs this when it first receives a message in the format of version 4.
-const NEW_FORMAT_LOG: &str = "received a message of wire_version=4";
+/// The next release logs this when it first receives a message in the format of version 5.
+const NEW_FORMAT_LOG: &str = "received a message of wire_version=5";
 /// The preferred leader of lane 0.
 const CONTROL_LEADER: &str = "lane-east-1";
 
@@ -134,7 +134,7 @@ async fn releases_are_rolled_forward_and_back_and_finalized_under_load() {
     roll_nodes(&mut cluster, &names, next).await;
     let status = cluster.run_operation("upgrade status").await;
     assert!(
-        status.contains("version 3 is active; `lanecast upgrade finalize` activates 4"),
+        status.contains("version 4 is active; `lanecast upgrade finalize` activates 5"),
         "{status}"
     );
 
@@ -143,7 +143,7 @@ async fn releases_are_rolled_forward_and_back_and_finalized_under_load() {
     roll_nodes(&mut cluster, &returned_names, old).await;
     let (_, error) =
         run_command(&mut cluster.build_command("upgrade finalize --timeout 0.5"), 1).await;
-    assert!(error.contains("lane-west-1 does not support cluster_version=4"), "{error}");
+    assert!(error.contains("lane-west-1 does not support cluster_version=5"), "{error}");
 
     phases.push(("kill between mixed binaries", Instant::now()));
     cluster.kill_node("lane-central-1").unwrap();
@@ -165,8 +165,8 @@ async fn releases_are_rolled_forward_and_back_and_finalized_under_load() {
         load.wait_for_acknowledgements(rate).await;
         cluster.restart_node(CONTROL_LEADER).unwrap();
     });
-    assert_eq!(output.matches("applies 3, supports up to 3\n").count(), 3, "{output}");
-    assert!(output.contains("cluster version 4 is active\n"), "{output}");
+    assert_eq!(output.matches("applies 4, supports up to 4\n").count(), 3, "{output}");
+    assert!(output.contains("cluster version 5 is active\n"), "{output}");
     wait_for_node(&mut cluster, CONTROL_LEADER).await;
     for name in &names {
         wait_for_log(&cluster, name, NEW_FORMAT_LOG).await;
@@ -188,7 +188,7 @@ async fn releases_are_rolled_forward_and_back_and_finalized_under_load() {
 /// An old binary gets no link after the finalization, with its own data or without any.
 async fn check_refused_rollbacks(cluster: &mut TestCluster) {
     let (old, next) = (Path::new(BINARY), NEXT_BINARY.as_path());
-    let cause = "does not support cluster_version=4";
+    let cause = "does not support cluster_version=5";
     restart_with_binary(cluster, "lane-west-1", old).await;
     wait_for_log(cluster, "lane-west-1", cause).await;
     let (_, error) = run_command(&mut cluster.build_command("upgrade status"), 1).await;
@@ -201,7 +201,7 @@ async fn check_refused_rollbacks(cluster: &mut TestCluster) {
     cluster.run_operation("snapshot").await;
     restart_with_binary(cluster, name, old).await;
     wait_until(&format!("{name} exits"), async || cluster.poll_unexpected_exit().is_some()).await;
-    assert!(cluster.read_log(name).contains("does not support rule_version=3"));
+    assert!(cluster.read_log(name).contains("does not support rule_version=4"));
     cluster.wipe_node(name).unwrap();
     cluster.restart_node(name).unwrap();
     wait_for_log(cluster, name, cause).await;
@@ -266,7 +266,7 @@ async fn results_and_statements_are_rebuilt_under_the_rule_version_of_the_base_s
     let names = list_node_names(&cluster);
     roll_nodes(&mut cluster, &names, next).await;
     let output = cluster.run_operation("upgrade finalize").await;
-    assert!(output.starts_with("ledger: rule version 3 is active\n"), "{output}");
+    assert!(output.starts_with("ledger: rule version 4 is active\n"), "{output}");
     check_rebuild_from_base(&mut cluster).await;
 }
 

@@ -56,11 +56,11 @@ impl<S: StateMachine> Replica<S> {
                     sample.map(Into::into).as_slice(),
                 );
             }
-            ReplicaMessage::HashesRequest { state_machine, is_subscription } if is_serving => {
+            ReplicaMessage::HashesRequest { state_machine, is_poll } if is_serving => {
                 let standing = &mut self.comparator.standing;
                 let is_peer =
                     self.confirmer.record_state_machine(source.node, &state_machine, standing);
-                let request = (source, is_peer && is_subscription);
+                let request = (source, is_peer && !is_poll);
                 self.confirmer.handle_request(now, request, standing, outbox);
             }
             ReplicaMessage::Hashes { state_machine, origin, hashes } if is_serving => {

@@ -45,6 +45,7 @@ pub(super) enum ReadOutcome {
 pub(super) struct InboundConnection {
     pub id: SessionId,
     pub peer: Peer,
+    pub wire_version: u16,
     pub claim: Box<PeerClaim>,
     /// The certificate that this node presented.
     pub local_serial: CertificateSerial,
@@ -97,6 +98,7 @@ impl InboundConnection {
         Ok(InboundConnection {
             id,
             peer,
+            wire_version,
             claim,
             local_serial,
             shared,

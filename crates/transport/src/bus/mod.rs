@@ -150,7 +150,9 @@ impl Bus {
         if let Some(version) = outbox.cluster_version.take() {
             self.handle.view.version_gate.raise_version(version);
         }
+        let version = self.handle.view.get_cluster_version();
         for (destination, message) in outbox.messages.drain(..) {
+            let Some(message) = message.convert_to_version(version) else { continue };
             let channel = message.get_channel();
             let connection = self.get_or_start_link(destination, channel).queue_message(message);
             self.unflushed[TrafficClass::from(channel) as usize].extend(connection);
@@ -213,7 +215,8 @@ impl Bus {
 
     /// Returns whether the responses of the session's client, or of all, are over their limit.
     fn queue_response(&mut self, session: SessionId, response: Response) -> bool {
-        let Some(InboundConnection { shared, peer, .. }) = self.inbound.get(&session) else {
+        let Some(InboundConnection { shared, peer, wire_version, .. }) = self.inbound.get(&session)
+        else {
             return false;
         };
         let mut state = shared.lock_state();
@@ -223,7 +226,7 @@ impl Bus {
         if is_full {
             tracing::warn!(?peer, queued_bytes, "closing a session that does not read");
             state.disconnect();
-        } else if state.queue_message(response) {
+        } else if state.queue_message(response.convert_to_version(*wire_version)) {
             self.unflushed[TrafficClass::Session as usize].push(shared.clone());
         }
         let is_over_limit = state.is_over_limit();

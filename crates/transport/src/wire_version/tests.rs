@@ -8,8 +8,8 @@ use std::fmt::Debug;
 use std::path::PathBuf;
 
 use lanecast_protocol::{
-    Batch, ClientId, Message, NodeMessage, Request, Response, Transaction, decode_message,
-    encode_to_vec,
+    Batch, ClientId, Message, MessageExtension, NodeMessage, Request, Response, Transaction,
+    decode_message, encode_to_vec,
 };
 
 use super::*;
@@ -18,7 +18,7 @@ use crate::hello::{Hello, HelloReply, Source};
 const UPDATE_COMMAND: &str =
     "UPDATE_WIRE_SAMPLES=1 cargo test -p lanecast-transport --lib wire_version";
 /// The files of these versions are never rewritten. A release adds its own.
-const RELEASED_VERSIONS: [&str; 1] = ["client-2"];
+const RELEASED_VERSIONS: [&str; 3] = ["client-2", "client-3", "node-3"];
 
 fn get_sample_path(version_name: &str) -> PathBuf {
     format!("{}/tests/wire-samples/{version_name}.txt", env!("CARGO_MANIFEST_DIR")).into()
@@ -84,14 +84,22 @@ fn latest_node_version_has_its_committed_bytes() {
         format_samples(|hello| !is_from_client(hello)),
         format_samples(|reply| !is_for_client(reply)),
         format_samples::<NodeMessage>(|_| true),
+        format_samples::<MessageExtension>(|_| true),
     ];
     compare_samples(&format!("node-{}", NODE_WIRE_VERSIONS.end()), &parts.concat());
 }
 
 #[test]
-fn earlier_client_versions_keep_their_bytes_and_meaning() {
-    for version in *CLIENT_WIRE_VERSIONS.start()..*CLIENT_WIRE_VERSIONS.end() {
-        let text = std::fs::read_to_string(get_sample_path(&format!("client-{version}"))).unwrap();
+fn released_versions_keep_their_bytes_and_meaning() {
+    for (kind, versions) in [("client", CLIENT_WIRE_VERSIONS), ("node", NODE_WIRE_VERSIONS)] {
+        let mut earlier_versions = *versions.start()..*versions.end();
+        assert!(
+            earlier_versions
+                .all(|version| RELEASED_VERSIONS.contains(&&*format!("{kind}-{version}")))
+        );
+    }
+    for version in RELEASED_VERSIONS {
+        let text = std::fs::read_to_string(get_sample_path(version)).unwrap();
         assert!(!text.is_empty());
         for line in text.split_inclusive('\n') {
             let fields = Vec::from_iter(line.splitn(3, ' '));
@@ -101,14 +109,58 @@ fn earlier_client_versions_keep_their_bytes_and_meaning() {
                 "HelloReply" => decode_message::<HelloReply>(&frame).map(format_line),
                 "Request" => decode_message::<Request>(&frame).map(format_line),
                 "Response" => decode_message::<Response>(&frame).map(format_line),
+                "NodeMessage" => decode_message::<NodeMessage>(&frame).map(format_line),
                 type_name => panic!("unknown type_name={type_name}"),
             };
             assert_eq!(
                 actual.as_deref(),
                 Ok(line),
-                "clients of version {version} would break, unless only the name of a field or a field that is not sent differs"
+                "peers of version {version} would break, unless only the name of a field or a field that is not sent differs"
             );
         }
+    }
+}
+
+/// Returns each sample, and each one with every extension that fits it.
+fn build_extended_samples() -> Vec<NodeMessage> {
+    let mut messages = samples::build_samples::<NodeMessage>();
+    for extension in samples::build_samples::<MessageExtension>() {
+        let mut plain = samples::build_samples::<NodeMessage>().into_iter();
+        let extended = plain.find_map(|mut item| item.apply_extension(extension).then_some(item));
+        messages.push(extended.expect("each extension has a message"));
+    }
+    messages
+}
+
+#[test]
+fn extensions_survive_the_encoding() {
+    for message in build_extended_samples() {
+        assert_eq!(decode_message(&encode_to_vec(message.clone()).into()), Ok(message));
+    }
+}
+
+/// Removes the values from the `Debug` text of a sample, which leaves the names of its types and variants.
+fn list_names(text: &str) -> Vec<&str> {
+    let words =
+        text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+    words.filter(|word| word.starts_with(|first: char| first.is_ascii_uppercase())).collect()
+}
+
+#[test]
+fn peers_of_version_3_get_only_its_messages() {
+    let read_samples = |name| std::fs::read_to_string(get_sample_path(name)).unwrap();
+    let released = read_samples("node-3") + &read_samples("client-3");
+    let known_names = BTreeSet::from_iter(released.lines().flat_map(list_names));
+    let messages = build_extended_samples().into_iter();
+    let messages = messages.filter_map(|message| message.convert_to_version(ClusterVersion(3)));
+    let message_lines = messages.map(|mut message| {
+        assert_eq!(message.take_extension(), None);
+        format_line(message)
+    });
+    let responses = samples::build_samples::<Response>().into_iter();
+    for line in message_lines.chain(responses.map(|item| format_line(item.convert_to_version(3)))) {
+        let new_name = list_names(&line).into_iter().find(|name| !known_names.contains(name));
+        assert_eq!(new_name, None, "{line}");
     }
 }
 

@@ -27,7 +27,7 @@ async fn node_that_lacks_the_committed_version_keeps_no_link_and_still_reports_t
         let connector = cluster.create_connector("operator");
         for endpoint in [EAST_GATEWAY, WEST_LANE] {
             let node = cluster.config.find_node(endpoint.node).unwrap();
-            let active = if endpoint == outdated { next } else { ClusterVersion::FIRST };
+            let active = if endpoint == outdated { next } else { ClusterVersion::HIGHEST };
             let expected = ClusterVersionStatus { active, highest: ClusterVersion::HIGHEST };
             assert_eq!(connector.probe_node(node).await.unwrap().cluster_version, expected);
         }

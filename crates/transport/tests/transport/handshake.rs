@@ -118,16 +118,17 @@ async fn selects_the_highest_common_version_or_names_the_mismatch() {
     };
     assert_eq!(send_hello(&client, &[2], CLIENT_HELLO_SUFFIX), [0]);
     assert_eq!(send_hello(&client, &[3, 1, 2], CLIENT_HELLO_SUFFIX), [10, 2]);
-    assert_eq!(send_hello(&client, &[3, 2, 99], CLIENT_HELLO_SUFFIX), [10, 3]);
-    assert_eq!(send_hello(&node, &[3, 2, 99], CLIENT_HELLO_SUFFIX), [10, 3]);
+    assert_eq!(send_hello(&client, &[3, 3, 3], CLIENT_HELLO_SUFFIX), [10, 3]);
+    assert_eq!(send_hello(&client, &[3, 2, 99], CLIENT_HELLO_SUFFIX), [10, 4]);
+    assert_eq!(send_hello(&node, &[3, 2, 99], CLIENT_HELLO_SUFFIX), [10, 4]);
 
     // The fields of a link's hello in 0.2.0, which are malformed in later releases.
     let old_suffix = [1, 5, 1, 1, 0, 0, 1, 7];
     let cases: [(_, &[u8], _); 5] = [
-        (&node, &[2], "node wire_version=2 is not supported; expected 3 "),
-        (&node, &[1], "node wire_version=1 is not supported; expected 3 "),
+        (&node, &[2], "node wire_version=2 is not supported; expected 3 to 4 "),
+        (&node, &[1], "node wire_version=1 is not supported; expected 3 to 4 "),
         (&node, &[3, 98, 99], "node wire_version=98 to 99 is not supported"),
-        (&client, &[1], "client wire_version=1 is not supported; expected 2 to 3 "),
+        (&client, &[1], "client wire_version=1 is not supported; expected 2 to 4 "),
         (&client, &[3, 98, 99], "client wire_version=98 to 99 is not supported"),
     ];
     for (credentials, versions, expected_cause) in cases {

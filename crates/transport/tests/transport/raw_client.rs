@@ -18,7 +18,7 @@ use rustls::{
 use crate::cluster::{TEST_TIMEOUT, TestCluster};
 
 /// A range of versions, from 3 to 3.
-pub const WIRE_VERSION_BYTES: &[u8] = &[3, 3, 3];
+pub const WIRE_VERSION_BYTES: &[u8] = &[3, 4, 4];
 /// The fields after `cluster_id`: no layout hash, the gateway role, no source, and no generation.
 pub const CLIENT_HELLO_SUFFIX: &[u8] = &[0, 1, 0, 0];
 
@@ -61,7 +61,7 @@ impl RawClient {
         suffix: &[u8],
     ) -> Vec<u8> {
         match self.send_hello(cluster, version, suffix) {
-            frame if frame == [10, 3] => self.read_frame(),
+            frame if frame == [10, 4] => self.read_frame(),
             frame => frame,
         }
     }
