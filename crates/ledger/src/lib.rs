@@ -28,6 +28,7 @@ mod account_index;
 mod account_list;
 mod account_table;
 mod block_checksums;
+mod claim_id;
 mod codec;
 mod control_table;
 mod controls;
@@ -53,6 +54,7 @@ mod statement_batch;
 mod visibility;
 
 pub use account_list::AccountListQuery;
+pub use claim_id::{CLAIM_PERIOD_DAY_COUNT, build_claim_id, get_claim_period_end};
 pub use codec::{DecodeError, PAYLOAD_SPLIT};
 pub use control_table::Frozen;
 pub use currency::{Currency, ParseCurrencyError};
