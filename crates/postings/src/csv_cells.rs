@@ -3,6 +3,18 @@
 //! The `csv` crate accepts any quoting, so one missing quote would make the following payments
 //! part of a memo. Here it is an error.
 
+use std::io;
+
+use crate::InputError;
+use crate::line_reader::{LINE_BYTES_MAX, Line, LineError};
+use crate::row_reader::build_error;
+
+pub(crate) struct RowEnd {
+    /// The first error of the row's lines.
+    pub line_error: Option<LineError>,
+    pub has_line_break: bool,
+}
+
 /// A quoted cell is followed by something other than a separator or the end of the line.
 #[derive(Debug, thiserror::Error)]
 #[error("text follows a closing quote; write a quote inside a quoted cell as two quotes")]
@@ -19,6 +31,36 @@ pub(crate) struct Cells {
 }
 
 impl Cells {
+    /// Reads the row that starts with `line`, and calls `read_line` while a quoted cell is open. After the outer
+    /// error, the row's end is unknown.
+    pub fn read_row(
+        &mut self,
+        line: &Line,
+        separator: char,
+        mut read_line: impl FnMut() -> io::Result<Option<Line>>,
+    ) -> Result<Result<RowEnd, QuotingError>, InputError> {
+        // The discarded part of the line may open a quoted cell.
+        if line.error == Some(LineError::TooLong) {
+            return Err(build_error(line, LineError::TooLong));
+        }
+        if let Err(error) = self.start_row(&line.text, separator) {
+            return Ok(Err(error));
+        }
+        let (mut line_error, mut has_line_break) = (line.error, line.has_line_break);
+        while self.is_quote_open {
+            let next_line = read_line()?.filter(|next_line| {
+                next_line.error != Some(LineError::TooLong)
+                    && self.continue_row(&next_line.text, separator).is_ok()
+                    && self.text.len() + self.get_count() <= LINE_BYTES_MAX
+            });
+            let message = "a quoted cell has no valid closing quote, so the row's end is unknown";
+            let next_line = next_line.ok_or_else(|| build_error(line, message))?;
+            (line_error, has_line_break) =
+                (line_error.or(next_line.error), next_line.has_line_break);
+        }
+        Ok(Ok(RowEnd { line_error, has_line_break }))
+    }
+
     /// Starts a new row with `line`.
     pub fn start_row(&mut self, line: &str, separator: char) -> Result<(), QuotingError> {
         self.text.clear();
@@ -29,7 +71,7 @@ impl Cells {
     }
 
     /// Continues the open quoted cell with a line feed and `line`.
-    pub fn continue_row(&mut self, line: &str, separator: char) -> Result<(), QuotingError> {
+    fn continue_row(&mut self, line: &str, separator: char) -> Result<(), QuotingError> {
         self.text.push('\n');
         self.split_line(line, separator)
     }

@@ -16,7 +16,7 @@ const UNKNOWN_COLUMN_ADVICE: &str =
 const ALTERED_VALUE_ADVICE: &str = "restore it from its source with the column formatted as text, or pass --trust-ids if it is right";
 
 /// Compares names without regard to letter case, spaces and punctuation. A currency symbol counts.
-fn is_same_name(cell: &str, name: &str) -> bool {
+pub(crate) fn is_same_name(cell: &str, name: &str) -> bool {
     fn normalize_name(name: &str) -> impl Iterator<Item = char> {
         name.chars()
             .filter(|character| {
@@ -273,11 +273,7 @@ impl Header {
         if is_complete {
             return Ok(());
         }
-        Err(field.build_error(format!(
-            "the input ends without a line break, so {field} {} may be truncated; if the row is \
-             complete, add a line break or pass --trust-last-row",
-            quote_excerpt(text)
-        )))
+        Err(field.build_error(describe_truncated_cell(field.get_name(), text)))
     }
 
     fn check_unnamed_cells(&self, cells: &Cells, options: &ReadOptions) -> Result<(), String> {
@@ -319,19 +315,38 @@ impl Column {
         ) {
             return Ok(());
         }
-        let description = match get_excess_digits(text) {
-            Some(digits) => {
-                self.is_exact |= digits.bytes().any(|digit| digit != b'0');
-                (!self.is_exact).then_some("a number rounded to 15 digits")
-            }
-            None if field == TransactionId => describe_altered_id(text),
-            None => None,
-        };
-        let Some(description) = description else { return Ok(()) };
-        Err(field.build_error(format!(
-            "{field} {} looks like {description}, so a spreadsheet may have changed it; \
-             {ALTERED_VALUE_ADVICE}",
-            quote_excerpt(text)
-        )))
+        check_unaltered_value(field.get_name(), text, field == TransactionId, &mut self.is_exact)
+            .map_err(|message| field.build_error(message))
     }
+}
+
+/// Checks the `text` of the column `name`, which has numbers unless `is_id`. Updates that column's `is_exact`.
+pub(crate) fn check_unaltered_value(
+    name: &str,
+    text: &str,
+    is_id: bool,
+    is_exact: &mut bool,
+) -> Result<(), String> {
+    let description = match get_excess_digits(text) {
+        Some(digits) => {
+            *is_exact |= digits.bytes().any(|digit| digit != b'0');
+            (!*is_exact).then_some("a number rounded to 15 digits")
+        }
+        None if is_id => describe_altered_id(text),
+        None => None,
+    };
+    let Some(description) = description else { return Ok(()) };
+    Err(format!(
+        "{name} {} looks like {description}, so a spreadsheet may have changed it; \
+         {ALTERED_VALUE_ADVICE}",
+        quote_excerpt(text)
+    ))
+}
+
+pub(crate) fn describe_truncated_cell(name: &str, text: &str) -> String {
+    format!(
+        "the input ends without a line break, so {name} {} may be truncated; if the row is \
+         complete, add a line break or pass --trust-last-row",
+        quote_excerpt(text)
+    )
 }

@@ -29,6 +29,7 @@ mod record;
 mod row_reader;
 mod schedule;
 mod spreadsheet;
+mod table_reader;
 mod text;
 mod text_decoder;
 
@@ -41,5 +42,6 @@ pub use posting::{InvalidPosting, Posting, parse_id};
 pub use record::{IntegerStyle, JsonRecord, Record, Value};
 pub use row_reader::{InputError, ReadOptions, Row, RowReader};
 pub use schedule::{Decision, Schedule};
+pub use table_reader::{CellKind, read_table};
 pub use text::{QuotedBytes, QuotedId, escape_message, write_json_line};
 pub use text_decoder::TextDecoder;

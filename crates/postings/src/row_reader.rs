@@ -2,22 +2,22 @@
 
 use std::collections::VecDeque;
 use std::fmt::Display;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
 
 use encoding_rs::{Encoding, UTF_8};
 use lanecast_protocol::{BusinessDate, ClientId};
 
-use crate::csv_cells::Cells;
+use crate::csv_cells::{Cells, RowEnd};
 use crate::csv_input::{Header, SEPARATORS, is_header, resembles_posting};
 use crate::json_input::read_json_fields;
-use crate::line_reader::{LINE_BYTES_MAX, Line, LineError, LineReader};
+use crate::line_reader::{Line, LineError, LineReader};
 use crate::posting::Fields;
 use crate::text::quote_excerpt;
 use crate::text_decoder::TextDecoder;
 use crate::{InvalidPosting, MajorUnits, Posting};
 
 /// The most lines, blank ones aside, that are searched for a CSV header or a JSON object.
-const PREAMBLE_LINE_COUNT_MAX: usize = 32;
+pub(crate) const PREAMBLE_LINE_COUNT_MAX: usize = 32;
 
 #[derive(Clone, Debug, Default)]
 pub struct ReadOptions {
@@ -57,7 +57,7 @@ pub enum InputError {
     Format { line_number: u64, message: String },
 }
 
-fn build_error(line: &Line, message: impl Display) -> InputError {
+pub(crate) fn build_error(line: &Line, message: impl Display) -> InputError {
     InputError::Format { line_number: line.number, message: message.to_string() }
 }
 
@@ -285,7 +285,9 @@ impl<R: Read, T> RowReader<R, T> {
             if self.is_format_provisional && self.unread_lines.is_empty() {
                 self.detect_format()?;
             }
-            let Some(line) = self.read_line()? else { return Ok(None) };
+            let Some(line) = take_line(&mut self.unread_lines, &mut self.lines)? else {
+                return Ok(None);
+            };
             let content = match self.header.as_ref().map(|header| header.separator) {
                 _ if line.error.is_none() && line.text.trim().is_empty() => None,
                 Some(separator) => self.read_csv_row(&line, separator)?,
@@ -295,10 +297,6 @@ impl<R: Read, T> RowReader<R, T> {
                 return Ok(Some(Row { line_number: line.number, content }));
             }
         }
-    }
-
-    fn read_line(&mut self) -> io::Result<Option<Line>> {
-        self.unread_lines.pop_front().map_or_else(|| self.lines.read_line(), |line| Ok(Some(line)))
     }
 
     fn parse_json_line(&self, line: &Line) -> Result<T, InvalidPosting> {
@@ -318,25 +316,12 @@ impl<R: Read, T> RowReader<R, T> {
         line: &Line,
         separator: char,
     ) -> Result<Option<Result<T, InvalidPosting>>, InputError> {
-        // The discarded part of the line may open a quoted cell, so the row's end is unknown.
-        if line.error == Some(LineError::TooLong) {
-            return Err(build_error(line, LineError::TooLong));
-        }
-        if let Err(error) = self.cells.start_row(&line.text, separator) {
-            return Ok(Some(Err(error.to_string().into())));
-        }
-        let (mut line_error, mut has_line_break) = (line.error, line.has_line_break);
-        while self.cells.is_quote_open() {
-            let next_line = self.read_line()?.filter(|next_line| {
-                next_line.error != Some(LineError::TooLong)
-                    && self.cells.continue_row(&next_line.text, separator).is_ok()
-                    && self.cells.get_text().len() + self.cells.get_count() <= LINE_BYTES_MAX
-            });
-            let message = "a quoted cell has no valid closing quote, so the row's end is unknown";
-            let next_line = next_line.ok_or_else(|| build_error(line, message))?;
-            (line_error, has_line_break) =
-                (line_error.or(next_line.error), next_line.has_line_break);
-        }
+        let read_line = || take_line(&mut self.unread_lines, &mut self.lines);
+        let RowEnd { line_error, has_line_break } =
+            match self.cells.read_row(line, separator, read_line)? {
+                Ok(end) => end,
+                Err(error) => return Ok(Some(Err(error.to_string().into()))),
+            };
         if self.cells.get_text().trim().is_empty() {
             return Ok(None);
         }
@@ -361,6 +346,13 @@ impl<R: Read, T> RowReader<R, T> {
             Err(error) => Err(fields.attach_id(error)),
         }
     }
+}
+
+fn take_line(
+    unread_lines: &mut VecDeque<Line>,
+    lines: &mut LineReader<impl BufRead>,
+) -> io::Result<Option<Line>> {
+    unread_lines.pop_front().map_or_else(|| lines.read_line(), |line| Ok(Some(line)))
 }
 
 fn describe_other_format(line: &str) -> Option<&'static str> {
