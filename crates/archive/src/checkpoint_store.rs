@@ -78,7 +78,8 @@ impl Archive {
             (format_manifest_name(checkpoint.number), checkpoint.encode(cluster_id));
         self.retry_request(|| self.create_object(&name, bytes.clone())).await?;
         self.sync_directories(&[name]).await?;
-        Ok(self.read_checkpoint(cluster_id, checkpoint.number).await? == *checkpoint)
+        let archive = self.bypass_page_cache();
+        Ok(archive.read_checkpoint(cluster_id, checkpoint.number).await? == *checkpoint)
     }
 
     pub async fn read_checkpoint(
@@ -151,12 +152,13 @@ impl Archive {
         stream::iter(parts).map(read_part).buffered(PART_READ_COUNT)
     }
 
-    /// Reads `parts`, and fails if one is missing or damaged.
+    /// Reads `parts` from the device, and fails if one is missing or damaged.
     pub async fn check_parts(
         &self,
         parts: impl IntoIterator<Item = &Part>,
     ) -> Result<(), ArchiveError> {
-        let mut reads = pin!(self.read_parts(parts));
+        let archive = self.bypass_page_cache();
+        let mut reads = pin!(archive.read_parts(parts));
         while reads.try_next().await?.is_some() {}
         Ok(())
     }

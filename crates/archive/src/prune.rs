@@ -73,6 +73,15 @@ impl Archive {
         requires_statements: bool,
         is_eligible: impl Fn(&Checkpoint) -> bool,
     ) -> Result<PruneOutcome, ArchiveError> {
+        self.bypass_page_cache().move_start(cluster_id, requires_statements, is_eligible).await
+    }
+
+    async fn move_start(
+        &self,
+        cluster_id: ClusterId,
+        requires_statements: bool,
+        is_eligible: impl Fn(&Checkpoint) -> bool,
+    ) -> Result<PruneOutcome, ArchiveError> {
         let old_number = self.read_archive_start().await?.map(|start| start.number);
         let Some((newest, _)) = self.find_checkpoint(cluster_id, |_| true).await? else {
             return Err(ArchiveError::Setup("it has no checkpoint".to_owned()));
@@ -100,9 +109,16 @@ impl Archive {
             return Err(ArchiveError::new_invalid_checkpoint(number, cause));
         }
         let parts = Vec::from_iter(chain.iter_parts(&segment.contents.id_expiry));
-        // The blocks from which these parts can be computed again are about to be removed.
-        self.check_parts(parts.iter().copied().filter(|part| Some(part.number) > old_number))
-            .await?;
+        // The blocks from which these parts can be computed again are about to be removed. An interrupted call has
+        // left some before its marker.
+        let block_names = self.retry_request(|| self.list_names("blocks")).await?;
+        let first_position = block_names.iter().filter_map(|name| parse_block_position(name)).min();
+        let first_replaced = chain.0.iter().find(|checkpoint| {
+            Some(checkpoint.number) > old_number
+                || first_position.is_some_and(|position| position < checkpoint.position)
+        });
+        let first_number = first_replaced.map_or(u64::MAX, |checkpoint| checkpoint.number);
+        self.check_parts(parts.iter().copied().filter(|part| part.number >= first_number)).await?;
         self.check_part_presence(parts.iter().copied()).await?;
 
         let start = ArchiveStart { number, sequence, position };

@@ -58,9 +58,9 @@ impl Archive {
         sequences: Range<u64>,
         bytes_max: usize,
     ) -> SegmentCheck {
-        let first_sequence = sequences.start;
+        let (first_sequence, archive) = (sequences.start, self.bypass_page_cache());
         let (mut items, mut check) = (
-            pin!(self.scan_range(cluster_id, previous, sequences, false)),
+            pin!(archive.scan_range(cluster_id, previous, sequences, false)),
             SegmentCheck::default(),
         );
         while let Some(item) = items.next().await {

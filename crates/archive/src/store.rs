@@ -13,6 +13,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lanecast_protocol::{ClusterId, Position};
+#[cfg(feature = "io")]
+use lanecast_storage::disk::DiskFile;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
@@ -48,6 +50,8 @@ pub struct Archive {
     upload_timeout: Arc<UploadTimeout>,
     #[cfg(feature = "io")]
     directory: Option<PathBuf>,
+    #[cfg_attr(not(feature = "io"), expect(dead_code))]
+    is_cache_bypassed: bool,
 }
 
 impl Archive {
@@ -95,7 +99,13 @@ impl Archive {
             upload_timeout: Arc::default(),
             #[cfg(feature = "io")]
             directory: None,
+            is_cache_bypassed: false,
         }
+    }
+
+    /// Returns a handle whose reads of a directory reach the device, for a check that vouches for the stored copy.
+    pub(crate) fn bypass_page_cache(&self) -> Archive {
+        Archive { is_cache_bypassed: true, ..self.clone() }
     }
 
     pub(crate) fn is_directory(&self) -> bool {
@@ -427,6 +437,13 @@ impl Archive {
         if object.meta.size > bytes_max {
             return Ok(Err(FormatError::TooLarge { byte_count: object.meta.size, bytes_max }));
         }
+        #[cfg(feature = "io")]
+        if let object_store::GetResultPayload::File(file, _) = &object.payload
+            && self.is_cache_bypassed
+        {
+            let (file, byte_count) = (file.try_clone(), object.meta.size);
+            run_blocking(move || file?.evict_range(0, byte_count)).await?;
+        }
         Ok(Ok(object.bytes().await?))
     }
 
@@ -505,14 +522,18 @@ impl Archive {
                 Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
                 result => result?.sync_all(),
             };
-            let sync_paths = move || paths.iter().try_for_each(sync_path);
-            let result = tokio::task::spawn_blocking(sync_paths).await;
-            result
-                .unwrap_or_else(|error| Err(error.into()))
-                .map_err(ArchiveError::new_store_failure)?;
+            run_blocking(move || paths.iter().try_for_each(sync_path)).await?;
         }
         Ok(())
     }
+}
+
+#[cfg(feature = "io")]
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    task: impl FnOnce() -> std::io::Result<T> + Send + 'static,
+) -> Result<T, ArchiveError> {
+    let result = tokio::task::spawn_blocking(task).await;
+    result.unwrap_or_else(|error| Err(error.into())).map_err(ArchiveError::new_store_failure)
 }
 
 /// A writer syncs the parent of its own file, but not directories that another one has created.

@@ -44,6 +44,7 @@ pub async fn verify_archive(
     state_machine: &mut impl StateMachine,
     mut report_progress: impl FnMut(Position, Option<Position>),
 ) -> Result<Verification, ArchiveError> {
+    let archive = &archive.bypass_page_cache();
     let segment_count = archive.retry_request(|| archive.count_segments()).await?;
     let Some(last_sequence) = segment_count.checked_sub(1) else {
         return Err(ArchiveError::Setup("it has no segment".to_owned()));

@@ -455,8 +455,7 @@ impl Catalog {
         for segment in self.list_segments().iter() {
             if segment.state == FileState::Damaged
                 && segment.overlaps_positions(gap)
-                && let Ok(file) = self.open_segment(segment.name)
-                && file.verify_blocks().is_ok()
+                && let Ok(file) = self.verify_segment(segment.name)
                 && let mut state = self.lock_state()
                 && let Some(segment) = state.find_segment(segment.file_id)
             {
@@ -794,8 +793,12 @@ impl Catalog {
         }
     }
 
-    pub fn verify_segment(&self, name: SegmentName) -> io::Result<()> {
-        self.open_segment(name)?.verify_blocks()
+    /// Returns the file if the device has its footer and all its blocks intact.
+    pub fn verify_segment(&self, name: SegmentName) -> io::Result<SegmentFile> {
+        let file = self.open_file(name)?;
+        file.evict_range(0, file.get_length()?)?;
+        let file = SegmentFile::open(file, self.cluster_id, name.first_position)?;
+        file.verify_blocks().map(|()| file)
     }
 
     /// Returns the `file_id` of one of `segments` that counts as an intact replacement for one of `redundant` or

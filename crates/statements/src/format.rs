@@ -366,19 +366,34 @@ impl SegmentFile {
         Ok(None)
     }
 
-    /// Checks the checksum of every block.
+    /// Checks the checksum of every block. It reads adjacent blocks at once, since the file has no read-ahead.
     pub fn verify_blocks(&self) -> io::Result<()> {
+        let (blocks, mut bytes) = (self.list_blocks(), Vec::new());
+        let is_same_read = |block: &BlockReference<()>, next: &BlockReference<()>| {
+            block.get_byte_range().end == next.offset
+                && block.offset / WRITE_BYTES as u64 == next.offset / WRITE_BYTES as u64
+        };
+        for group in blocks.chunk_by(is_same_read) {
+            let start = group[0].offset;
+            bytes.resize(group.iter().map(|block| block.length as usize).sum(), 0);
+            self.file.read_at(&mut bytes, start)?;
+            for block in group {
+                let offset = (block.offset - start) as usize;
+                check_block(&bytes[offset..][..block.length as usize], block)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn list_blocks(&self) -> Vec<BlockReference<()>> {
         let Footer { account_blocks, transaction_blocks, .. } = &self.footer;
-        account_blocks.iter().try_for_each(|block| read_block(&*self.file, block).map(drop))?;
-        transaction_blocks.iter().try_for_each(|block| read_block(&*self.file, block).map(drop))
+        let account_blocks = account_blocks.iter().map(BlockReference::remove_key);
+        account_blocks.chain(transaction_blocks.iter().map(BlockReference::remove_key)).collect()
     }
 
     /// Returns the blocks that cannot be read, or have a wrong checksum.
     pub fn list_damaged_blocks(&self) -> Vec<BlockReference<()>> {
-        let Footer { account_blocks, transaction_blocks, .. } = &self.footer;
-        let account_blocks = account_blocks.iter().map(BlockReference::remove_key);
-        let blocks =
-            account_blocks.chain(transaction_blocks.iter().map(BlockReference::remove_key));
+        let blocks = self.list_blocks().into_iter();
         blocks.filter(|block| read_block(&*self.file, block).is_err()).collect()
     }
 
@@ -428,11 +443,15 @@ impl SegmentFile {
 fn read_block<K>(file: &dyn DiskFile, reference: &BlockReference<K>) -> io::Result<Vec<u8>> {
     let mut block = vec![0; reference.length as usize];
     file.read_at(&mut block, reference.offset)?;
-    if xxh3_64(&block) != reference.checksum {
+    check_block(&block, reference).map(|()| block)
+}
+
+fn check_block<K>(block: &[u8], reference: &BlockReference<K>) -> io::Result<()> {
+    if xxh3_64(block) != reference.checksum {
         return Err(build_error(&format!(
             "the block at offset={} has a wrong checksum",
             reference.offset
         )));
     }
-    Ok(block)
+    Ok(())
 }

@@ -29,7 +29,7 @@ impl SegmentImport {
         for segment in catalog.list_segments().iter() {
             match catalog.verify_segment(segment.name) {
                 Err(error) if is_damage(&error) => catalog.record_read_error(segment, &error),
-                outcome => outcome?,
+                outcome => _ = outcome?,
             }
         }
         Ok(SegmentImport(catalog))

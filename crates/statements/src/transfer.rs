@@ -100,7 +100,7 @@ fn build_chunk_reply(catalog: &Catalog, request: ChunkRequest, has_base: bool) -
 fn read_chunk(catalog: &Catalog, segment: &StoredSegment, offset: u64) -> io::Result<Vec<u8>> {
     let StoredSegment { name, end_position, file_bytes, state, .. } = *segment;
     if offset == 0 && state != FileState::Damaged {
-        catalog.verify_segment(name)?;
+        catalog.open_segment(name)?.verify_blocks()?;
     }
     let header = ChunkHeader { name, end_position, file_bytes };
     let mut reply = postcard::to_vec(&Some(header)).expect("a header is serializable");

@@ -280,3 +280,17 @@ async fn rollback_stops_at_the_pruned_start_and_later_checkpoints_skip_the_disca
     roll_back(archive, start).await.unwrap();
     assert_eq!(verify(archive, false).await.unwrap().position, start);
 }
+
+#[tokio::test]
+async fn repeated_prune_reads_back_the_parts_that_replace_the_remaining_blocks() {
+    let (test, checkpoints) = create_archive().await;
+    let Checkpoint { number, sequence, position, ref parts, .. } = checkpoints[2];
+    // An earlier call has stored its marker, and has failed to delete.
+    fs::create_dir(test.get_path("checkpoints/start")).unwrap();
+    let marker_name = format!("checkpoints/start/{number:020}-{sequence:020}-{:020}", position.0);
+    fs::write(test.get_path(&marker_name), []).unwrap();
+    fs::write(test.get_path(&parts[1].format_name()), [7]).unwrap();
+    let error = test.archive.prune_history(CLUSTER_ID, false, |_| true).await.unwrap_err();
+    assert!(error.to_string().contains(&parts[1].format_name()), "{error}");
+    assert_eq!(fs::read_dir(test.get_path("blocks")).unwrap().count(), 18);
+}

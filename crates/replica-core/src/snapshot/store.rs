@@ -67,9 +67,9 @@ pub enum DiskTask {
         blocks: Range<u64>,
         bytes: Bytes,
     },
-    /// Verifies these blocks of the result log.
+    /// Verifies these blocks of the result log on the device.
     ScrubResults(Range<u64>),
-    /// Syncs the result log, and verifies `blocks` of it and `chunks` of a snapshot.
+    /// Syncs the result log, and verifies `blocks` of it and `chunks` of a snapshot on the device.
     ReadBack {
         manifest: Box<SnapshotManifest>,
         chunks: Range<u64>,
@@ -364,6 +364,10 @@ impl SnapshotStore {
         let damaged_blocks = self.list_damaged_blocks(blocks)?;
         let round = manifest.get_round();
         let state = self.open_committed_state(round).and_then(|file| {
+            if !chunks.is_empty() {
+                let start = locate_chunk(manifest, chunks.start).start;
+                file.evict_range(start, locate_chunk(manifest, chunks.end - 1).end - start)?;
+            }
             chunks.try_for_each(|index| {
                 read_chunk(&*file, round, index, locate_chunk(manifest, index)).map(drop)
             })
@@ -371,7 +375,13 @@ impl SnapshotStore {
         Ok(DiskCompletion::ReadBack(ReadBackOutcome::Candidate { state, damaged_blocks }))
     }
 
+    fn evict_result_blocks(&self, blocks: &Range<u64>) -> io::Result<()> {
+        let [offset, end] = [blocks.start, blocks.end].map(|index| index * BLOCK_BYTES as u64);
+        self.result_file.evict_range(offset, end.saturating_sub(offset))
+    }
+
     fn list_damaged_blocks(&self, blocks: Range<u64>) -> io::Result<Vec<u64>> {
+        self.evict_result_blocks(&blocks)?;
         let mut damaged_blocks = Vec::new();
         for index in blocks {
             damaged_blocks

@@ -73,3 +73,15 @@ fn requested_scrub_is_pending_until_each_damaged_block_is_repaired() {
         assert!(read_first_blocks(&replicas.clusters[0]) == expected);
     }
 }
+
+#[test]
+fn requested_scrub_finds_damage_that_the_page_cache_hides() {
+    let mut replicas = start_replicas(HistoryPolicy::Discard);
+    let session = replicas.clusters[0].open_session(900, ClientId::OPERATOR);
+    let disk = &replicas.clusters[0].disk;
+    disk.damage_byte_behind_cache(Path::new(RESULT_PATH), BLOCK_BYTES + 9).unwrap();
+    replicas.clusters[1].is_replica_paused = true;
+    count_pending_blocks(&mut replicas.clusters[0], session, 1);
+    replicas.run_rounds(SECOND);
+    assert_eq!(count_pending_blocks(&mut replicas.clusters[0], session, 1), 1);
+}

@@ -73,6 +73,8 @@ struct Inode {
     synced_length: usize,
     /// Whether reads fail with `EIO`, until the file is truncated.
     is_unreadable: bool,
+    /// The bytes that the device has damaged, and that reads still get intact from the page cache.
+    hidden_damage_offsets: BTreeSet<usize>,
     /// Each open file holds a clone.
     handle: Arc<()>,
 }
@@ -81,6 +83,7 @@ impl Inode {
     fn set_length(&mut self, length: usize) {
         self.synced_length = self.synced_length.min(length);
         self.is_unreadable &= length > 0;
+        self.hidden_damage_offsets.retain(|&offset| offset < length);
         self.bytes.resize(length, 0);
     }
 
@@ -192,6 +195,14 @@ impl MemoryDisk {
     /// failing write still stores the first half of its sectors.
     pub fn inject_failure(&self, success_count: usize, kind: ErrorKind) {
         self.lock_state().failure = Some((success_count, kind));
+    }
+
+    /// Inverts the byte at `offset` of the file `path` for the reads after its [`DiskFile::evict_range`].
+    pub fn damage_byte_behind_cache(&self, path: &Path, offset: usize) -> io::Result<()> {
+        let mut state = self.lock_state();
+        let inode = state.find_inode(path)?;
+        state.inodes[inode].hidden_damage_offsets.insert(offset);
+        Ok(())
     }
 
     /// Ends an injected failure. Unsynced changes stay, as after the crash of a process.
@@ -424,6 +435,15 @@ impl DiskFile for MemoryFile {
         let mut state = self.disk.lock_state();
         state.begin_modification()?;
         state.inodes[self.inode].sync();
+        Ok(())
+    }
+
+    fn evict_range(&self, offset: u64, length: u64) -> io::Result<()> {
+        let inode = &mut self.disk.lock_state().inodes[self.inode];
+        let range = offset as usize..(offset + length) as usize;
+        for offset in Vec::from_iter(inode.hidden_damage_offsets.extract_if(range, |_| true)) {
+            inode.write_at(&[!inode.bytes[offset]], offset);
+        }
         Ok(())
     }
 }

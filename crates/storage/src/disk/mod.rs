@@ -118,6 +118,11 @@ pub trait DiskFile: Send + Sync {
     }
     /// Starts loading a range that is about to be read. It is only a hint.
     fn prefetch_range(&self, _offset: u64, _length: u64) {}
+    /// Writes a range back and drops it from the page cache, so that the next read of it reaches the
+    /// device. It must precede each read that vouches for a stored copy.
+    fn evict_range(&self, _offset: u64, _length: u64) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Returns whether a read has failed because the device or the file system has lost the data. That

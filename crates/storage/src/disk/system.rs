@@ -17,6 +17,8 @@ use super::{
 };
 
 const REMOVAL_STEP_BYTES: u64 = 2 << 20;
+/// The largest folio of the page cache. Linux evicts none that extends beyond the given range.
+const FOLIO_BYTES_MAX: u64 = 2 << 20;
 
 /// The real [`Disk`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -179,6 +181,14 @@ fn enable_direct_io(file: &File, path: &Path) {
     }
 }
 
+#[expect(unsafe_code, reason = "rustix has no wrapper for sync_file_range")]
+fn sync_range(file: &File, offset: u64, length: u64, flags: u32) -> io::Result<()> {
+    // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
+    let status =
+        unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, length as i64, flags) };
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
 impl DiskFile for File {
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
@@ -200,14 +210,20 @@ impl DiskFile for File {
         self.sync_data()
     }
 
-    #[expect(unsafe_code, reason = "rustix has no wrapper for sync_file_range")]
     fn start_writeback(&self, offset: u64, length: u64) -> io::Result<()> {
-        let (offset, length) = (offset as i64, length as i64);
-        // SAFETY: the call takes no pointers, and `self` keeps the descriptor open.
-        let status = unsafe {
-            libc::sync_file_range(self.as_raw_fd(), offset, length, libc::SYNC_FILE_RANGE_WRITE)
-        };
-        if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+        sync_range(self, offset, length, libc::SYNC_FILE_RANGE_WRITE)
+    }
+
+    fn evict_range(&self, offset: u64, length: u64) -> io::Result<()> {
+        if length == 0 {
+            return Ok(());
+        }
+        let start = offset - offset % FOLIO_BYTES_MAX;
+        let length = (offset + length).next_multiple_of(FOLIO_BYTES_MAX) - start;
+        // Dirty pages are not evicted.
+        let wait_flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        sync_range(self, start, length, libc::SYNC_FILE_RANGE_WRITE | wait_flags)?;
+        Ok(fadvise(self, start, NonZeroU64::new(length), Advice::DontNeed)?)
     }
 
     fn prefetch_range(&self, offset: u64, length: u64) {

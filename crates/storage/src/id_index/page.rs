@@ -71,6 +71,12 @@ impl PageFile {
         self.file.prefetch_range(compute_offset(first_index), compute_offset(page_count));
     }
 
+    /// Makes the next read of these pages reach the device.
+    pub fn evict_pages(&self, indexes: &Range<u64>) -> Result<()> {
+        let (offset, end) = (compute_offset(indexes.start), compute_offset(indexes.end));
+        self.file.evict_range(offset, end - offset).with_path(&self.path)
+    }
+
     /// Durably removes the pages from `page_count` on.
     pub fn truncate_pages(&self, page_count: u64) -> Result<()> {
         self.file.set_length(compute_offset(page_count)).with_path(&self.path)?;

@@ -135,6 +135,7 @@ impl Run {
 
     /// Checks the checksums of the run's pages with these `indexes`.
     pub fn verify_pages(&self, indexes: Range<u64>) -> Result<()> {
+        self.file.evict_pages(&indexes)?;
         let mut pages = PageReader::new(self.file.clone(), self.descriptor.digest, indexes);
         while pages.read_payload()?.is_some() {}
         Ok(())

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lanecast_protocol::{Entry, LaneId, LogIndex, WalRecord};
 
-use super::error::WalError;
+use super::error::{IoContext, WalError};
 use super::packed_block::PackedBlock;
 use super::record::{build_next_skip, decode_stored_record};
 use super::segment::{Segment, SegmentDirectory};
@@ -26,6 +26,22 @@ impl RunReader {
         directory.open_segment(sequence, OpenMode::Read).map(RunReader::Groups)
     }
 
+    /// Returns the file, and the offset from which those of its runs count.
+    fn locate_runs(&self) -> (&Segment, u64) {
+        match self {
+            RunReader::Groups(file) => (file, 0),
+            RunReader::Blocks { file, body_offset } => (file, *body_offset),
+        }
+    }
+
+    /// Makes the next read of `span` reach the device.
+    pub fn evict_span(&self, span: &Span) -> Result<(), WalError> {
+        let (Segment { file, path, .. }, base_offset) = self.locate_runs();
+        let start = span.runs.iter().map(|run| u64::from(run.offset)).min().unwrap_or(0);
+        let end = span.runs.iter().map(compute_run_end).max().unwrap_or(0);
+        file.evict_range(base_offset + start, end - start).add_context("evict", path)
+    }
+
     /// Passes the entries of `span` to `visit` while it returns true, and returns its last result.
     pub fn visit_entries(
         &self,
@@ -33,10 +49,7 @@ impl RunReader {
         span: &Span,
         mut visit: impl FnMut(Entry) -> bool,
     ) -> Result<bool, WalError> {
-        let (file, base_offset) = match self {
-            RunReader::Groups(file) => (file, 0),
-            RunReader::Blocks { file, body_offset } => (file, *body_offset),
-        };
+        let (file, base_offset) = self.locate_runs();
         prefetch_runs(file, base_offset, &span.runs);
         let last_indexes = span.runs[1..].iter().map(|run| LogIndex(run.first_index.0 - 1));
         for (run, last_index) in span.runs.iter().zip(last_indexes.chain([span.last_index])) {
@@ -87,16 +100,19 @@ impl RunReader {
     }
 }
 
+fn compute_run_end(run: &Run) -> u64 {
+    u64::from(run.offset) + u64::from(run.stored_bytes)
+}
+
 /// A lane's records are scattered between those of other lanes. Requesting them all at once keeps
 /// the device's queue full without reading the other lanes.
 fn prefetch_runs(file: &Segment, base_offset: u64, runs: &[Run]) {
-    let get_end = |run: &Run| u64::from(run.offset) + u64::from(run.stored_bytes);
     let is_near = |run: &Run, next: &Run| {
-        let gap_bytes = u64::from(next.offset).checked_sub(get_end(run));
+        let gap_bytes = u64::from(next.offset).checked_sub(compute_run_end(run));
         gap_bytes.is_some_and(|gap_bytes| gap_bytes <= PREFETCH_GAP_BYTES_MAX)
     };
     for range in runs.chunk_by(is_near) {
-        let (start, end) = (u64::from(range[0].offset), get_end(&range[range.len() - 1]));
+        let (start, end) = (u64::from(range[0].offset), compute_run_end(&range[range.len() - 1]));
         file.file.prefetch_range(base_offset + start, end - start);
     }
 }

@@ -48,6 +48,7 @@ impl Scrubber {
             let indexes = self.next_entry.max((lane, span.first_index)).1..=span.last_index;
             let (span, reader) = open_span(directory, sequence, lane, &indexes)?;
             let span = span.select_runs(indexes, bytes_max);
+            reader.evict_span(&span)?;
             reader.visit_entries(lane, &span, |_| true)?;
             let byte_count: usize = span.runs.iter().map(|run| run.stored_bytes as usize).sum();
             bytes_max = bytes_max.saturating_sub(byte_count + SPAN_COST_BYTES);

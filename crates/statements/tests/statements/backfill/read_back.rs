@@ -84,3 +84,11 @@ fn gap_that_no_source_has_does_not_prevent_the_verification() {
     replica.take_snapshot();
     wait_until_verified(&mut replica, Position(0)..end);
 }
+
+#[test]
+fn damage_that_the_page_cache_hides_prevents_the_verification() {
+    let order = Order::generate(52, BATCH_COUNT);
+    let mut replica = build_peer(&order, 100, 200).0;
+    replica.disk.damage_byte_behind_cache(&replica.list_files()[0], 0).unwrap();
+    assert_unverified(&mut replica, Position(0)..Order::get_position(100));
+}
