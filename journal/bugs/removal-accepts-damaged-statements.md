@@ -9,4 +9,4 @@
 - **Tests.** `damage_that_no_query_reads_is_detected`, `each_verification_of_the_operator_reads_all_segments_again`,
   `damage_without_a_source_is_not_pending_after_a_restart_with_a_silent_peer` and, for the command, `removal_waits_for_the_repair_of_damage_that_no_query_has_read`.
 - **Cost.** The scrub reads 16 MiB/s. A removal takes one read of a replica's statements, and can need `--force` if every copy of a range is damaged.
-- **Limit.** The reads use the page cache, so they miss damage on the device beneath a cached page.
+- **Later.** The reads used the page cache, which [hid damage](checks-trust-page-cache.md).

@@ -115,7 +115,9 @@ impl Checkpoint {
         }
         let input = &mut object.slice(..fields.len());
         let (version, actual_cluster_id) = read_header(MAGIC, input)?;
-        check_field("format_version", version.into(), FORMAT_VERSION.into())?;
+        if version != FORMAT_VERSION {
+            return Err(FormatError::UnknownVersion(version));
+        }
         check_cluster(actual_cluster_id, cluster_id)?;
         let checkpoint: Checkpoint = postcard::from_bytes(input)
             .map_err(|error| FormatError::InvalidField(error.to_string()))?;

@@ -91,7 +91,11 @@ impl Archive {
         (self.retry_request(|| self.read_object(&name, MANIFEST_BYTES_MAX)).await?)
             .and_then(|bytes| Checkpoint::decode(cluster_id, bytes))
             .and_then(|found| check_field("number", found.number, number).map(|()| found))
-            .map_err(|cause| ArchiveError::new_invalid_checkpoint(number, cause))
+            .map_err(|cause| {
+                cause.classify_object(name, |cause| {
+                    ArchiveError::new_invalid_checkpoint(number, cause)
+                })
+            })
     }
 
     /// Returns the newest checkpoint that `is_eligible`, and its segment.

@@ -21,6 +21,9 @@ pub enum ArchiveError {
     /// The manifest, or a part that it lists, is missing or damaged.
     #[error("{} is invalid: {cause}", crate::names::format_manifest_name(*number))]
     InvalidCheckpoint { number: u64, cause: String },
+    /// The object is intact.
+    #[error("{name} has format_version={version} of a later release; use that release")]
+    LaterFormat { name: String, version: u32 },
     /// A pruned or invalid segment or block holds the requested position, and none from `end` on.
     #[error("{cause}")]
     InvalidRange { end: Position, cause: Box<ArchiveError> },
@@ -90,6 +93,22 @@ pub enum FormatError {
     Truncated,
     #[error("{0}")]
     InvalidField(String),
+}
+
+impl FormatError {
+    /// Returns the error for the object `name`. `describe_damage` gives it, unless a later release has written that.
+    pub(crate) fn classify_object(
+        self,
+        name: String,
+        describe_damage: impl FnOnce(FormatError) -> ArchiveError,
+    ) -> ArchiveError {
+        match self {
+            FormatError::UnknownVersion(version @ 1..) => {
+                ArchiveError::LaterFormat { name, version }
+            }
+            cause => describe_damage(cause),
+        }
+    }
 }
 
 impl From<bytes::TryGetError> for FormatError {

@@ -324,7 +324,12 @@ impl Archive {
         }
         object.and_then(|bytes| decode_block(segment.cluster_id, reference, bytes)).map_err(
             |cause| {
-                ArchiveError::new_invalid_segment(segment.sequence, format!("in {name}, {cause}"))
+                cause.classify_object(name.clone(), |cause| {
+                    ArchiveError::new_invalid_segment(
+                        segment.sequence,
+                        format!("in {name}, {cause}"),
+                    )
+                })
             },
         )
     }
@@ -342,7 +347,11 @@ impl Archive {
         (self.read_first_object(&list_segment_names(sequence), SEGMENT_BYTES_MAX).await?)
             .and_then(Segment::decode)
             .and_then(check_identity)
-            .map_err(|cause| ArchiveError::new_invalid_segment(sequence, cause))
+            .map_err(|cause| {
+                cause.classify_object(format_segment_name(sequence), |cause| {
+                    ArchiveError::new_invalid_segment(sequence, cause)
+                })
+            })
     }
 
     /// Returns the sequence number after the highest one in use, even if a lower one is missing.

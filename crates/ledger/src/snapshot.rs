@@ -197,11 +197,17 @@ pub(crate) fn write_snapshot(state: &LedgerState, output: &mut dyn Write) -> io:
 pub(crate) fn read_snapshot(input: &mut dyn Read) -> io::Result<LedgerState> {
     let (magic, version) = (read_bytes(input)?, read_u32(input)?);
     if magic != MAGIC || !(1..=FORMAT_VERSION).contains(&version) {
-        return Err(build_error(format!(
-            "magic \"{}\" and version {version}; expected \"{}\" and 1 to {FORMAT_VERSION}",
-            magic.escape_ascii(),
-            MAGIC.escape_ascii()
-        )));
+        // A replica keeps a snapshot of a later release, and discards an invalid one.
+        let is_later = magic == MAGIC && version > FORMAT_VERSION;
+        let kind = if is_later { io::ErrorKind::Unsupported } else { io::ErrorKind::InvalidData };
+        return Err(io::Error::new(
+            kind,
+            format!(
+                "magic \"{}\" and version {version}; expected \"{}\" and 1 to {FORMAT_VERSION}",
+                magic.escape_ascii(),
+                MAGIC.escape_ascii()
+            ),
+        ));
     }
     let first_open_day = read_u32(input)?;
     let last_day = first_open_day.checked_sub(1).map(u16::try_from).transpose();

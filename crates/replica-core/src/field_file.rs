@@ -12,14 +12,20 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use lanecast_protocol::ClusterId;
-use lanecast_storage::disk::{Disk, read_file, write_file_atomically};
+use lanecast_storage::disk::{
+    Disk, check_format_version, read_file, refuse_later_format, write_file_atomically,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 const FIELD_BYTES: usize = 8;
+/// The longest file whose version is checked. A later release may add fields.
+const VERSIONED_FIELD_COUNT_MAX: usize = 8 << 20;
 
 pub struct FieldFile {
     disk: Arc<dyn Disk>,
     pub path: PathBuf,
+    magic: [u8; 8],
+    version: u32,
     header: Vec<u8>,
 }
 
@@ -32,7 +38,12 @@ impl FieldFile {
         cluster_id: ClusterId,
     ) -> FieldFile {
         let header = [&magic[..], &version.to_le_bytes(), &cluster_id.0].concat();
-        FieldFile { disk, path, header }
+        FieldFile { disk, path, magic, version, header }
+    }
+
+    /// Fails if a later release has written the file. A start calls it before it changes any file.
+    pub fn check_version(&self) -> io::Result<()> {
+        refuse_later_format(&self.path, self.read_fields(VERSIONED_FIELD_COUNT_MAX))
     }
 
     /// Fails if the file is missing, damaged, foreign, or longer than `field_count_max` allows.
@@ -42,6 +53,9 @@ impl FieldFile {
         let (content, _) = (bytes.split_last_chunk())
             .filter(|&(content, checksum)| xxh3_64(content).to_le_bytes() == *checksum)
             .ok_or_else(|| io::Error::other("the checksum does not match"))?;
+        if let Some(&version) = content.strip_prefix(&self.magic).and_then(<[u8]>::first_chunk) {
+            check_format_version(u32::from_le_bytes(version), self.version)?;
+        }
         let body = content.strip_prefix(&self.header[..]);
         let Some((fields, [])) = body.map(<[u8]>::as_chunks::<FIELD_BYTES>) else {
             return Err(io::Error::other("expected this format version and this cluster's ID"));

@@ -34,6 +34,10 @@ impl SampleFile {
         ))
     }
 
+    pub fn check_version(&self) -> io::Result<()> {
+        self.0.check_version()
+    }
+
     /// Returns no sample if the file is missing or damaged.
     pub fn load_samples(&self) -> Vec<StateSample> {
         let fields = self.0.read_fields(STORED_SAMPLE_COUNT_MAX * SAMPLE_FIELD_COUNT);

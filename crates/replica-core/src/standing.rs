@@ -93,6 +93,10 @@ impl StandingFile {
         StandingFile { file, version_1_file, unwritten: None }
     }
 
+    pub fn check_version(&self) -> io::Result<()> {
+        self.file.check_version()
+    }
+
     /// Returns `None` if the file is damaged, or missing, as it is in the data of version 0.2.0.
     pub fn load_standing(&self) -> Option<Standing> {
         let version_1_fields = self.version_1_file.read_fields(FIELD_COUNT_MAX);

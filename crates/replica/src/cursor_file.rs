@@ -36,6 +36,10 @@ impl CursorFile {
         CursorFile { file, fields_per_cursor: 3 + 2 * lane_count }
     }
 
+    pub fn check_version(&self) -> io::Result<()> {
+        self.file.check_version()
+    }
+
     /// Returns `None` if the file is missing or unusable.
     pub fn load_cursors(&self) -> Option<CursorList> {
         self.read_cursors().inspect_err(|error| self.file.log_read_error(error)).ok()

@@ -12,10 +12,12 @@ use lanecast_archive::ArchiveWorker;
 use lanecast_node::{Executor, NodeError, NodeOptions, drive_role, run_roles};
 use lanecast_node_storage::read_memory_bytes;
 use lanecast_protocol::{
-    ClusterConfig, Input, LogEnd, NodeConfig, NodeId, Outbox, Position, ResultCode, Role, RoleCore,
-    Schedule, SessionId, StateMachine, Timestamp,
+    ClusterConfig, ClusterVersion, Input, LogEnd, NodeConfig, NodeId, Outbox, Position, ResultCode,
+    Role, RoleCore, Schedule, SessionId, StateMachine, Timestamp,
 };
+use lanecast_statements::check_statement_versions;
 use lanecast_storage::disk::{DirectoryLock, Disk, SystemDisk};
+use lanecast_storage::raise_identity_version;
 use lanecast_transport::{Bus, BusHandle, ClusterDirectory, load_cluster_config, read_clock};
 
 use crate::ReplicaError;
@@ -131,6 +133,14 @@ pub fn run_replica<S: StateMachine>(
     let node = require_replica(config.find_node(node), || format!("id={node}"))?;
     let directory = options.data_directory.join("replica");
     let _lock = lock_directory(&directory)?;
+    let (disk, lane_count) = (Arc::new(SystemDisk), config.lanes.len());
+    let frontier_file = FrontierFile::new(disk, directory.clone(), config.cluster_id, lane_count);
+    let cursor_file = CursorFile::new(&directory, config.cluster_id, lane_count);
+    (frontier_file.check_version().and_then(|()| cursor_file.check_version()))
+        .and_then(|()| {
+            check_statement_versions(&SystemDisk, &directory.join("statements"), config.cluster_id)
+        })
+        .map_err(ReplicaError::wrap_file_error(&directory))?;
     let mut checkpoint_loader =
         CheckpointLoader::open(&config, node, &directory, state_machine.get_name())
             .map_err(ReplicaError::wrap_file_error(&directory))?;
@@ -153,19 +163,12 @@ pub fn run_replica<S: StateMachine>(
         checkpoint_loader.record_local_snapshot();
         audit_log.record_start(order_point.position, read_clock())?;
     }
-    let frontier_file = FrontierFile::new(
-        Arc::new(SystemDisk),
-        directory.clone(),
-        config.cluster_id,
-        config.lanes.len(),
-    );
     replica.restore_frontiers(frontier_file.load_frontiers());
     let local_nodes = config.nodes.iter().filter(|peer| peer.region == node.region);
     let local_replica_count =
         local_nodes.filter(|peer| peer.roles.contains(&Role::Replica)).count();
     let frontier_writer =
         frontier_file.spawn_writer(local_replica_count).map_err(ReplicaError::Thread)?;
-    let cursor_file = CursorFile::new(&directory, config.cluster_id, config.lanes.len());
     replica.get_cursor_table().restore_cursors(cursor_file.load_cursors().unwrap_or_default());
     let cursor_writer = cursor_file.spawn_writer().map_err(ReplicaError::Thread)?;
     let archive_worker = (config.retention.get_archive_url())
@@ -183,6 +186,7 @@ pub fn run_replica<S: StateMachine>(
         replay_thread,
         timer_worker: None,
         disk_completions: Vec::new(),
+        is_identity_unchecked: !node.roles.contains(&Role::Lane),
         node: node.clone(),
         options,
         directory,
@@ -239,12 +243,24 @@ struct ReplicaExecutor {
     /// Absent until the first timer transaction.
     timer_worker: Option<TimerWorker>,
     disk_completions: Vec<DiskCompletion>,
+    /// Whether the data directory may still admit the releases up to 0.4.0.
+    is_identity_unchecked: bool,
     node: NodeConfig,
     options: ReplicaOptions,
     directory: PathBuf,
 }
 
 impl ReplicaExecutor {
+    /// Once the cluster has left the version of 0.4.0, no node returns to that or an earlier release.
+    fn exclude_earlier_releases(&mut self, version: ClusterVersion) {
+        if version > ClusterVersion::FIRST
+            && std::mem::take(&mut self.is_identity_unchecked)
+            && let Err(error) = raise_identity_version(&SystemDisk, &self.options.data_directory)
+        {
+            tracing::warn!(%error, "cannot raise the format version of the data directory");
+        }
+    }
+
     fn poll_timers<S: StateMachine>(
         &mut self,
         replica: &mut Replica<S>,
@@ -279,6 +295,7 @@ impl<S: StateMachine> Executor<Replica<S>> for ReplicaExecutor {
         inputs: &mut Vec<Input>,
         bus: &mut Bus,
     ) -> Result<Schedule, NodeError> {
+        self.exclude_earlier_releases(bus.get_view().get_cluster_version());
         self.disk_completions.extend(from_fn(|| self.snapshot_worker.completions.try_recv().ok()));
         let archive_replies = self.archive_worker.iter().flat_map(ArchiveWorker::take_replies);
         let view = bus.get_view().clone();

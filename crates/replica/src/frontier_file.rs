@@ -62,6 +62,10 @@ impl FrontierFile {
         FrontierFile { file, lane_count }
     }
 
+    pub fn check_version(&self) -> io::Result<()> {
+        self.file.check_version()
+    }
+
     /// Returns the stored frontiers, or those of empty logs if the file is missing or unusable.
     pub fn load_frontiers(&self) -> Vec<LogEnd> {
         self.read_frontiers().unwrap_or_else(|error| {

@@ -19,7 +19,6 @@ impl MetadataFile for Confirmation {
     const FILE_NAME: &str = "confirmed";
     const MAGIC: [u8; 8] = *b"LCSTCONF";
     const FORMAT_VERSION: u32 = 1;
-    const FILE_BYTES_MAX: usize = 128;
 }
 
 impl Confirmation {

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use lanecast_ledger::{AccountId, Change};
 use lanecast_protocol::{ClientId, ClusterId, CommitTime, Position};
-use lanecast_storage::disk::DiskFile;
+use lanecast_storage::disk::{DiskFile, check_format_version};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -306,6 +306,10 @@ impl SegmentFile {
         file.read_at(&mut trailer, footer_end)?;
         let (length, checksum, version, magic): ([u8; 4], [u8; 8], [u8; 4], [u8; 8]) =
             take_fields(&mut &trailer[..])?;
+        // No checksum covers the version, so only a plausible one counts as that of a later release.
+        if let ([version, 0, 0, 0], MAGIC) = (version, magic) {
+            check_format_version(version.into(), FORMAT_VERSION)?;
+        }
         let length = u32::from_le_bytes(length);
         let offset = footer_end.checked_sub(length.into());
         let offset = offset.filter(|_| (version, magic) == (FORMAT_VERSION.to_le_bytes(), MAGIC));

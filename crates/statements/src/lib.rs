@@ -34,8 +34,10 @@ mod segment_reader;
 mod state_machine;
 mod transfer;
 mod verification;
+mod version_check;
 mod workers;
 
 pub use import::SegmentImport;
 pub use state_machine::{StatementLedger, StatementOptions};
 pub use verification::{VerificationQuery, VerificationStatus};
+pub use version_check::check_statement_versions;

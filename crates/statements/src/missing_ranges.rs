@@ -22,7 +22,6 @@ impl MetadataFile for MissingRanges {
     const FILE_NAME: &str = "missing";
     const MAGIC: [u8; 8] = *b"LCSTMISS";
     const FORMAT_VERSION: u32 = 1;
-    const FILE_BYTES_MAX: usize = 128 + 20 * MISSING_RANGE_COUNT_MAX;
 }
 
 #[cfg(test)]

@@ -17,7 +17,9 @@ use crate::disk::{
 use crate::generation_file;
 use crate::wal::{self, WalError};
 
-const FORMAT_VERSION: u32 = 1;
+/// It has the fields of version 1, and excludes the releases up to 0.4.0. See [`raise_identity_version`].
+const FORMAT_VERSION: u32 = 2;
+const INITIAL_FORMAT_VERSION: u32 = 1;
 const IDENTITY_FILE_NAME: &str = "identity.toml";
 /// The subdirectory of the ID index.
 pub const ID_INDEX_DIRECTORY_NAME: &str = "id-index";
@@ -86,7 +88,7 @@ pub enum DataDirectoryError {
          {expected:016x}: round_ms, the lane count, or a lane's home_region or members changed"
     )]
     OtherLayout { path: PathBuf, expected: u64, actual: u64 },
-    #[error("{path} has format_version={actual}; expected {FORMAT_VERSION}")]
+    #[error("{path} has format_version={actual}, which only a later release reads")]
     UnsupportedVersion { path: PathBuf, actual: u32 },
     #[error("{path} is malformed: {reason}")]
     MalformedIdentity { path: PathBuf, reason: String },
@@ -179,7 +181,7 @@ impl DataDirectory {
         directory.renew_overwrite_marker()?;
 
         let mut file = IdentityFile {
-            format_version: FORMAT_VERSION,
+            format_version: INITIAL_FORMAT_VERSION,
             cluster_id: identity.cluster_id,
             node_id: identity.node_id,
             layout_hash: identity.layout_hash.to_be_bytes(),
@@ -187,10 +189,7 @@ impl DataDirectory {
             checksum: [0; 4],
         };
         file.checksum = file.compute_checksum();
-        let text = toml::to_string(&file).expect("the identity is serializable");
-        let file_path = path.join(IDENTITY_FILE_NAME);
-        write_file_atomically(&*directory.disk, &file_path, text.as_bytes())
-            .map_err(|error| build_io_error(&file_path, error))
+        write_identity_file(&*directory.disk, path, &file)
     }
 
     /// Initializes `path` again. What it holds of a node's data is renamed to `damaged-ID-NAME`,
@@ -327,6 +326,31 @@ fn lock_directory(disk: &dyn Disk, path: &Path) -> Result<DirectoryLock, DataDir
     })
 }
 
+/// Makes the releases up to 0.4.0 refuse the locked data directory at `path`. A replica of 0.3.0 would take its snapshots
+/// for damaged ones. It changes the [fingerprint](DataDirectory::get_fingerprint), so it is not for a lane node, whose
+/// log 0.3.0 refuses first.
+pub fn raise_identity_version(disk: &dyn Disk, path: &Path) -> Result<(), DataDirectoryError> {
+    match read_identity_file(disk, path)? {
+        IdentityFile { format_version: FORMAT_VERSION, .. } => Ok(()),
+        file => write_identity_file(
+            disk,
+            path,
+            &IdentityFile { format_version: FORMAT_VERSION, ..file },
+        ),
+    }
+}
+
+fn write_identity_file(
+    disk: &dyn Disk,
+    path: &Path,
+    file: &IdentityFile,
+) -> Result<(), DataDirectoryError> {
+    let text = toml::to_string(file).expect("the identity is serializable");
+    let file_path = path.join(IDENTITY_FILE_NAME);
+    write_file_atomically(disk, &file_path, text.as_bytes())
+        .map_err(|error| build_io_error(&file_path, error))
+}
+
 fn read_identity_file(disk: &dyn Disk, path: &Path) -> Result<IdentityFile, DataDirectoryError> {
     let file_path = path.join(IDENTITY_FILE_NAME);
     let bytes = match read_file(disk, &file_path, IDENTITY_FILE_BYTES_MAX) {
@@ -344,7 +368,7 @@ fn read_identity_file(disk: &dyn Disk, path: &Path) -> Result<IdentityFile, Data
         reason: error.message().to_owned(),
     };
     let VersionField { format_version: actual } = toml::from_slice(&bytes).map_err(build_error)?;
-    if actual != FORMAT_VERSION {
+    if !(INITIAL_FORMAT_VERSION..=FORMAT_VERSION).contains(&actual) {
         return Err(DataDirectoryError::UnsupportedVersion { path: file_path, actual });
     }
     let file: IdentityFile = toml::from_slice(&bytes).map_err(build_error)?;

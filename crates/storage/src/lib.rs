@@ -8,7 +8,7 @@ mod wal;
 
 pub use data_directory::{
     APPLY_MARKER_NAME, DataDirectory, DataDirectoryError, ID_INDEX_DIRECTORY_NAME, NodeIdentity,
-    RESTORE_MARKER_NAME, RESTORE_NONCE_NAME,
+    RESTORE_MARKER_NAME, RESTORE_NONCE_NAME, raise_identity_version,
 };
 pub use generation_file::{GenerationFile, GenerationRecord, StoredGeneration};
 pub use id_index::{

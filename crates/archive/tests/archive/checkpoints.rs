@@ -294,3 +294,18 @@ async fn repeated_prune_reads_back_the_parts_that_replace_the_remaining_blocks()
     assert!(error.to_string().contains(&parts[1].format_name()), "{error}");
     assert_eq!(fs::read_dir(test.get_path("blocks")).unwrap().count(), 18);
 }
+
+#[tokio::test]
+async fn object_of_a_later_release_is_not_reported_as_damaged() {
+    let (test, _) = create_archive().await;
+    for name in [format!("segments/{:020}", 4), format!("checkpoints/manifests/{:020}", 2)] {
+        let (path, original) = (test.get_path(&name), fs::read(test.get_path(&name)).unwrap());
+        let mut bytes = original[..original.len() - 32].to_vec();
+        bytes[8] = 99;
+        bytes.extend(blake3::hash(&bytes).as_bytes());
+        fs::write(&path, bytes).unwrap();
+        let error = verify(&test.archive, false).await.unwrap_err();
+        assert!(matches!(error, ArchiveError::LaterFormat { version: 99, .. }), "{name}: {error}");
+        fs::write(path, original).unwrap();
+    }
+}

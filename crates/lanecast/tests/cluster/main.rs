@@ -29,6 +29,7 @@ mod files;
 mod fixtures;
 mod generations;
 mod http;
+mod identity_version;
 mod installation;
 mod iso20022;
 mod leader_crash;

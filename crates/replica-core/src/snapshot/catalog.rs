@@ -1,7 +1,7 @@
 //! The durable snapshots of a replica, and how long each is kept.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use lanecast_protocol::{Round, SnapshotManifest, StateMachine, Timestamp, check_rule_version};
@@ -43,7 +43,8 @@ pub(crate) struct Catalog {
 
 impl Catalog {
     /// Restores the newest usable snapshot in `store` into the initial `state`, and truncates the
-    /// result log to it. Snapshots that cannot be restored are renamed.
+    /// result log to it. Damaged snapshots are renamed. One of a later format, or without permission to read it, is
+    /// an error.
     pub fn load(
         store: &SnapshotStore,
         state: &mut AppliedState<impl StateMachine>,
@@ -78,6 +79,15 @@ impl Catalog {
             });
             match snapshot {
                 Ok(snapshot) => catalog.snapshots.insert(0, (snapshot, Timestamp(0))),
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::Unsupported | ErrorKind::PermissionDenied
+                    ) =>
+                {
+                    let message = format!("cannot restore the snapshot at round={round}: {error}");
+                    return Err(io::Error::new(error.kind(), message));
+                }
                 Err(error) => {
                     tracing::error!(%round, %error, "rejected a snapshot");
                     store.reject_snapshots(|other| other == round)?;

@@ -15,7 +15,7 @@ use std::ops::{Deref, Range};
 
 use bytes::{Buf, Bytes};
 use lanecast_protocol::{ClusterId, Round, RuleVersion, SnapshotManifest};
-use lanecast_storage::disk::DiskFile;
+use lanecast_storage::disk::{DiskFile, check_format_version};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::result_log::BLOCK_RECORD_COUNT;
@@ -59,6 +59,9 @@ pub(crate) fn decode_manifest_file(
     let (content, _) = (bytes.split_last_chunk())
         .filter(|&(content, checksum)| xxh3_64(content).to_le_bytes() == *checksum)
         .ok_or_else(|| build_error("the manifest has a wrong checksum".to_owned()))?;
+    if let Some(&version) = content.strip_prefix(&MAGIC).and_then(<[u8]>::first_chunk) {
+        check_format_version(u32::from_le_bytes(version), FORMAT_VERSION)?;
+    }
     let (content, rule_version) = match content.split_last_chunk() {
         Some((rest, &version)) if rest.starts_with(&build_header(FORMAT_VERSION, cluster_id)) => {
             (rest, RuleVersion(u32::from_le_bytes(version)))

@@ -14,7 +14,9 @@ use bytes::Bytes;
 use lanecast_protocol::{
     ClusterConfig, ClusterId, NodeId, Round, SnapshotManifest, SnapshotMessage, StateSample,
 };
-use lanecast_storage::disk::{Disk, DiskFile, OpenMode, read_file, write_file_atomically};
+use lanecast_storage::disk::{
+    Disk, DiskFile, OpenMode, read_file, refuse_later_format, write_file_atomically,
+};
 
 use super::SnapshotOptions;
 use super::format::{
@@ -137,7 +139,8 @@ pub struct SnapshotStore {
 }
 
 impl SnapshotStore {
-    /// Opens `results` and `snapshots/` in `replica_directory`, and creates what is missing.
+    /// Opens `results` and `snapshots/` in `replica_directory`, and creates what is missing. Fails if a later release has
+    /// written one of its files.
     pub fn open(
         disk: Arc<dyn Disk>,
         replica_directory: &Path,
@@ -151,7 +154,7 @@ impl SnapshotStore {
         disk.sync_directory(replica_directory)?;
         // A process may have been killed between the rename of a manifest and its sync.
         disk.sync_directory(&directory)?;
-        Ok(SnapshotStore {
+        let store = SnapshotStore {
             standing_file: StandingFile::new(disk.clone(), replica_directory, config.cluster_id),
             sample_file: SampleFile::new(disk.clone(), replica_directory, config.cluster_id),
             disk,
@@ -161,7 +164,13 @@ impl SnapshotStore {
             options,
             result_file: result_file.into(),
             open_files: BTreeMap::new(),
-        })
+        };
+        store.standing_file.check_version()?;
+        store.sample_file.check_version()?;
+        for round in store.list_files(MANIFEST)? {
+            refuse_later_format(&store.build_path(round, MANIFEST), store.read_manifest(round))?;
+        }
+        Ok(store)
     }
 
     /// Executes `task`, and returns the completion for [`crate::Replica::handle_completion`].

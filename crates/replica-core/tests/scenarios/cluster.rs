@@ -216,7 +216,7 @@ enum Delivery {
 }
 
 pub struct Cluster {
-    config: Arc<ClusterConfig>,
+    pub config: Arc<ClusterConfig>,
     replica_index: usize,
     /// The replica's initial state.
     pub counter: Counter,

@@ -7,6 +7,7 @@ mod confirmation;
 mod divergence;
 mod failover;
 mod index_requests;
+mod later_format;
 mod ordering;
 mod query_limits;
 mod recovery_probe;

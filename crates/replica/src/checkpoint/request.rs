@@ -120,6 +120,7 @@ impl CheckpointLoader {
             search: None,
         };
         let file = open_request_file(config, directory);
+        file.check_version()?;
         let Ok(&[sequence, short_hash, is_new]) = file.read_fields(3).as_deref() else {
             return Ok(loader);
         };

@@ -2,6 +2,7 @@
 
 mod holds;
 mod import;
+mod later_format;
 mod partial_sources;
 mod read_back;
 

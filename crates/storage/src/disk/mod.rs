@@ -132,6 +132,28 @@ pub fn is_media_error(read_error: &io::Error) -> bool {
     matches!(Errno::from_io_error(read_error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }
 
+/// Fails with [`io::ErrorKind::Unsupported`] if a later release has written a file. Such a file is not damaged, so its
+/// reader must neither replace nor ignore it.
+pub fn check_format_version(version: u32, version_max: u32) -> io::Result<()> {
+    if version <= version_max {
+        return Ok(());
+    }
+    let message = format!(
+        "it has format_version={version} of a later release; this one reads up to {version_max}"
+    );
+    Err(io::Error::new(io::ErrorKind::Unsupported, message))
+}
+
+/// Fails, and names `path`, only if the `outcome` of its read is an error of [`check_format_version`].
+pub fn refuse_later_format<T>(path: &Path, outcome: io::Result<T>) -> io::Result<()> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+            Err(io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Creates or replaces `path`. After a crash it has either its old state or all of `bytes`.
 pub fn write_file_atomically(disk: &dyn Disk, path: &Path, bytes: &[u8]) -> io::Result<()> {
     let temporary_path = path.with_extension("tmp");

@@ -54,7 +54,7 @@ fn unreadable_identity_is_refused() {
         fs::write(root.path().join("identity.toml"), text).unwrap();
         DataDirectory::open(&root, IDENTITY).unwrap_err()
     };
-    assert!(matches!(get_error("format_version = 2"), Error::UnsupportedVersion { actual: 2, .. }));
+    assert!(matches!(get_error("format_version = 3"), Error::UnsupportedVersion { actual: 3, .. }));
     assert!(matches!(get_error("format_version = 1"), Error::MalformedIdentity { .. }));
     assert!(matches!(get_error(""), Error::MalformedIdentity { .. }));
 }
