@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Iterable
 from typing import Self
 
 from . import _native
-from ._base import BaseClient, BaseSubscription, Request, T, build_cancellations
+from ._base import BaseClient, BaseSubscription, Request, T
 from ._pages import AccountPager, StatementPager
 from .models import Balance, Id, Lookup, Outcome, Posting, StatementPage, Transaction
 
@@ -118,8 +118,8 @@ class AsyncClient(BaseClient):
         self, ids: Iterable[Id], *, date: datetime.date | None = None
     ) -> list[Lookup]:
         """See `Client.cancel_ids`."""
-        outcomes = await self.submit_many(build_cancellations(ids, date))
-        return await self.look_up_ids((outcome.transaction_id for outcome in outcomes), date=date)
+        request = self._start_lookup(ids, None, date, cancels_ids=True)
+        return await self._dispatcher.wait_for_result(request)
 
     async def fetch_balances(
         self, accounts: Iterable[int], *, min_position: int | None = None

@@ -11,7 +11,6 @@ from . import _native
 from .errors import ClosedError, InvalidRequestError
 from .models import (
     Balance,
-    Cancel,
     Id,
     Lookup,
     Operation,
@@ -40,7 +39,7 @@ class BaseClient:
     def __init__(
         self,
         cluster: FilePath,
-        name: str = "operator",
+        name: str | None = None,
         *,
         credentials: FilePath | None = None,
         region: str | None = None,
@@ -49,8 +48,9 @@ class BaseClient:
         """Reads the cluster file and the credentials.
 
         The credentials are in the directory `credentials`, or else in `clients/{name}` beside the
-        file `cluster`. The nodes of `region` are preferred, by default those of the client's home
-        region. `timeout` is the deadline of each posting and each read, in seconds.
+        file `cluster`. Without both, the client is the operator, and cannot cancel IDs. The nodes
+        of `region` are preferred, by default those of the client's home region. `timeout` is
+        the deadline of each posting and each read, in seconds.
         """
         self._connection = _native.Connection(cluster, name, credentials, region, timeout)
 
@@ -76,13 +76,18 @@ class BaseClient:
         )
 
     def _start_lookup(
-        self, ids: Iterable[Id], owner: int | None, date: datetime.date | None
+        self,
+        ids: Iterable[Id],
+        owner: int | None,
+        date: datetime.date | None,
+        *,
+        cancels_ids: bool = False,
     ) -> Request[list[Lookup]]:
         if isinstance(ids, str | bytes):
             raise TypeError("ids must be an iterable of IDs, not one ID")
         items = list(ids)
         return Request(
-            self._connection.look_up_ids(items, owner, date),
+            self._connection.look_up_ids(items, owner, date, cancels_ids),
             lambda rows: [
                 Lookup(id_, status, position, result, as_of, build_time(time), date)
                 for id_, (status, position, result, as_of, time) in zip(items, rows, strict=True)
@@ -159,12 +164,6 @@ class BaseSubscription:
 
         call = self._connection.receive_transactions(self._stream, start, self._epoch)
         return Request(call, store_batch)
-
-
-def build_cancellations(ids: Iterable[Id], date: datetime.date | None) -> list[Posting]:
-    if isinstance(ids, str | bytes):
-        raise TypeError("ids must be an iterable of IDs, not one ID")
-    return [Posting(id_, Cancel(), transaction_id_date=date) for id_ in ids]
 
 
 def build_time(unix_ms: int | None) -> datetime.datetime | None:

@@ -4,7 +4,7 @@ import datetime
 from collections.abc import Iterable, Iterator
 from typing import Self
 
-from ._base import BaseClient, BaseSubscription, Request, T, build_cancellations
+from ._base import BaseClient, BaseSubscription, Request, T
 from ._pages import AccountPager, StatementPager
 from .models import Balance, Id, Lookup, Outcome, Posting, StatementPage, Transaction
 
@@ -58,9 +58,12 @@ class Client(BaseClient):
         return wait_for_result(self._start_lookup(ids, owner, date))
 
     def cancel_ids(self, ids: Iterable[Id], *, date: datetime.date | None = None) -> list[Lookup]:
-        """Makes each ID `final`, with its original result or `cancelled`. Else repeat it."""
-        outcomes = self.submit_many(build_cancellations(ids, date))
-        return self.look_up_ids((outcome.transaction_id for outcome in outcomes), date=date)
+        """Makes each ID `final`, with its original result or `cancelled`.
+
+        Repeat it for each ID that has no result and is not `expired`. Raises `InvalidRequestError`,
+        and cancels nothing, if an ID is unused but posted with another date or spelling.
+        """
+        return wait_for_result(self._start_lookup(ids, None, date, cancels_ids=True))
 
     def fetch_balances(
         self, accounts: Iterable[int], *, min_position: int | None = None

@@ -28,7 +28,7 @@ class Connection:
     def __new__(
         cls,
         cluster: str | os.PathLike[str],
-        name: str,
+        name: str | None,
         credentials: str | os.PathLike[str] | None,
         region: str | None,
         timeout: float,
@@ -40,7 +40,7 @@ class Connection:
         self, postings: Iterable[Posting]
     ) -> Call[list[tuple[SubmitStatus, int | None, str | None]]]: ...
     def look_up_ids(
-        self, ids: Iterable[Id], owner: int | None, date: datetime.date | None
+        self, ids: Iterable[Id], owner: int | None, date: datetime.date | None, cancels_ids: bool
     ) -> Call[list[tuple[LookupStatus, int | None, str | None, int | None, int | None]]]: ...
     def fetch_balances(
         self, accounts: Iterable[int], min_position: int | None

@@ -1,15 +1,12 @@
 //! One client identity's runtime, pipeline and readers.
 
-use std::collections::VecDeque;
 use std::error::Error;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
 use lanecast_client::{
-    Client, ClientError, ClientOptions, Outcome, Reader, StallDetector, Tail, VersionedOutcome,
+    Client, ClientError, ClientOptions, Outcome, Reader, SimilarIdSearch, Tail, list_local_banks,
 };
 use lanecast_ledger::{
     AccountId, AccountListQuery, QUERY_ACCOUNT_COUNT_MAX, StatementQuery, decode_balance_response,
@@ -17,7 +14,7 @@ use lanecast_ledger::{
 };
 use lanecast_postings::{Posting, Record};
 use lanecast_protocol::{
-    ClientId, ClusterConfig, CommitTime, Epoch, Position, Refusal, SubmitStatus, validate_name,
+    ClientId, ClusterConfig, CommitTime, Epoch, ErrorKind, IdStatus, Position, validate_name,
 };
 use lanecast_transport::{
     ClientCredentials, ClusterDirectory, install_fork_handlers, load_cluster_config,
@@ -32,10 +29,6 @@ use crate::convert::{
     ClosedError, ConfigurationError, InvalidRequestError, RecordConverter, convert_error,
     extract_date, extract_id, extract_integer, extract_items, extract_posting,
 };
-
-/// The calls of a batch that start before its first outcome. Each outcome allows two more, so that a
-/// batch that is cancelled early has sent little, however large the credit is.
-const INITIAL_CALL_COUNT: usize = 1 << 12;
 
 /// The most queries and lookups that run at the same time. Each has its own connection.
 const READER_COUNT_MAX: usize = 4;
@@ -79,6 +72,8 @@ struct Session {
     /// Each with the time of its last use.
     idle_readers: Mutex<Vec<(Reader, Instant)>>,
     reader_permits: Semaphore,
+    /// The cluster's directory, if the caller has named no client and so is the operator by default.
+    default_client_directory: Option<ClusterDirectory>,
 }
 
 impl Session {
@@ -144,57 +139,43 @@ impl Session {
         Ok(slot.insert(client.await?).clone())
     }
 
+    async fn look_up_ids(
+        &self,
+        owner: Option<ClientId>,
+        ids: &[Vec<u8>],
+    ) -> Result<Vec<IdStatus>, ClientError> {
+        let mut lease = self.lease_reader().await?;
+        let Some(directory) = self.default_client_directory.as_ref().filter(|_| owner.is_none())
+        else {
+            return lease.get_reader().look_up_ids(owner, ids).await;
+        };
+        let other_clients = &list_local_banks(directory);
+        let search = SimilarIdSearch { other_clients, ..SimilarIdSearch::default() };
+        let checked = lease.get_reader().look_up_similar_ids(ids, &search).await?;
+        let Some((index, similar_id)) = checked.similar_ids.first_key_value() else {
+            return Ok(checked.statuses);
+        };
+        let message = format!("ids[{index}]: {similar_id}; pass the client's name, or owner");
+        Err(ClientError::Request { kind: ErrorKind::Invalid, message })
+    }
+
+    async fn cancel_ids(&self, ids: &[Vec<u8>]) -> Result<Vec<IdStatus>, ClientError> {
+        if self.default_client_directory.is_some() {
+            let message = "each client has its own IDs, so cancel_ids needs a client that was \
+                created with its name or credentials";
+            return Err(ClientError::Request { kind: ErrorKind::Invalid, message: message.into() });
+        }
+        let client = self.connect_client().await?;
+        client.cancel_ids(self.lease_reader().await?.get_reader(), ids).await
+    }
+
     async fn submit_postings(&self, postings: Vec<Posting>) -> Result<Vec<Outcome>, ClientError> {
         let client = self.connect_client().await?;
         *lock_mutex(&self.client_used_at) = Instant::now();
-        let mut stall_detector = StallDetector::new(Instant::now(), self.options.deadline);
-        let mut outcomes: Vec<Option<VersionedOutcome>> = vec![None; postings.len()];
-        let mut unsent_indexes = VecDeque::from_iter(0..postings.len());
-        let (mut submissions, mut outcome_count) = (FuturesUnordered::new(), 0);
-        let mut stop_reason = None;
-        loop {
-            while stop_reason.is_none()
-                && (submissions.is_empty() || client.has_credit())
-                && submissions.len() < INITIAL_CALL_COUNT + 2 * outcome_count
-                && !stall_detector.is_stalled()
-                && let Some(index) = unsent_indexes.pop_front()
-            {
-                // If this task is aborted, dropping these futures cancels their calls.
-                match client.submit(&postings[index].id, &postings[index].payload).await {
-                    Ok(submission) => submissions.push(
-                        submission
-                            .wait_for_versioned_outcome()
-                            .map(move |outcome| (index, outcome)),
-                    ),
-                    Err(error) if submissions.is_empty() && outcome_count == 0 => {
-                        return Err(error);
-                    }
-                    // Earlier postings may be paid, so the caller needs their outcomes.
-                    Err(error) => stop_reason = Some(error),
-                }
-                // `submit` yields only when the pipeline is full.
-                tokio::task::coop::consume_budget().await;
-            }
-            let Some((index, outcome)) = submissions.next().await else { break };
-            let (now, status) = (Instant::now(), outcome.outcome.status);
-            *lock_mutex(&self.client_used_at) = now;
-            outcome_count += 1;
-            stall_detector.record_status(now, status);
-            // A refusal does not undo the `unknown` of an earlier call.
-            let is_unknown = outcomes[index]
-                .is_some_and(|previous| previous.outcome.status == SubmitStatus::Unknown);
-            if !(is_unknown && matches!(status, SubmitStatus::Refused(_))) {
-                outcomes[index] = Some(outcome);
-            }
-            if !status.is_final() && stall_detector.has_recent_position(now) {
-                unsent_indexes.push_front(index);
-            }
-        }
-        let is_rejected = matches!(stop_reason, Some(ClientError::Rejected(_)));
-        let refusal = if is_rejected { Refusal::Unauthorized } else { Refusal::Unavailable };
-        let unsent = Outcome { status: SubmitStatus::Refused(refusal), result: None };
-        let revalidate_outcome = |outcome| client.revalidate_outcome(outcome);
-        Ok(outcomes.into_iter().map(|outcome| outcome.map_or(unsent, revalidate_outcome)).collect())
+        let transactions =
+            Vec::from_iter(postings.iter().map(|posting| (&posting.id[..], &posting.payload[..])));
+        let record_use = |now| *lock_mutex(&self.client_used_at) = now;
+        client.submit_batch(&transactions, self.options.deadline, record_use).await
     }
 }
 
@@ -230,7 +211,7 @@ impl Connection {
     #[new]
     fn new(
         cluster: PathBuf,
-        name: &str,
+        name: Option<&str>,
         credentials: Option<PathBuf>,
         region: Option<String>,
         timeout: f64,
@@ -240,10 +221,12 @@ impl Connection {
         let deadline = deadline.ok_or_else(|| {
             ConfigurationError::new_err(format!("timeout={timeout} is not positive and finite"))
         })?;
+        let cluster_directory = ClusterDirectory::from_config_path(&cluster);
+        let is_default_client = name.is_none() && credentials.is_none();
+        let name = name.unwrap_or("operator");
         validate_name("client", name).map_err(build_setup_error)?;
         let config = load_cluster_config(&cluster).map_err(build_setup_error)?;
-        let directory = credentials
-            .unwrap_or_else(|| ClusterDirectory::from_config_path(&cluster).get_client_path(name));
+        let directory = credentials.unwrap_or_else(|| cluster_directory.get_client_path(name));
         let credentials = ClientCredentials::load(directory).map_err(build_setup_error)?;
         let client_id = credentials.get_identity().client_id.0;
         let session = Session {
@@ -254,6 +237,7 @@ impl Connection {
             client_used_at: Mutex::new(Instant::now()),
             idle_readers: Mutex::default(),
             reader_permits: Semaphore::new(READER_COUNT_MAX),
+            default_client_directory: is_default_client.then_some(cluster_directory),
         };
         // Validates the options.
         session.open_reader().map_err(convert_error)?;
@@ -282,12 +266,16 @@ impl Connection {
         ids: &Bound<'_, PyAny>,
         owner: Option<u32>,
         date: Option<&Bound<'_, PyAny>>,
+        cancels_ids: bool,
     ) -> PyResult<Call> {
         let date = date.map(extract_date).transpose()?;
         let ids = extract_items(ids, "ids", |id| extract_id(id, "an ID", date))?;
         let (runtime, session) = self.get_session()?;
         let future = async move {
-            session.lease_reader().await?.get_reader().look_up_ids(owner.map(ClientId), &ids).await
+            match cancels_ids {
+                true => session.cancel_ids(&ids).await,
+                false => session.look_up_ids(owner.map(ClientId), &ids).await,
+            }
         };
         Ok(Call::spawn(&runtime, future, |py, statuses| {
             convert_answers(py, statuses, |status| Record::from_lookup(&[], status))

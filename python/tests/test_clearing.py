@@ -138,3 +138,18 @@ def test_cancelled_id_is_never_paid(cluster: Path, bank: Client, accounts: Accou
             return await client.cancel_ids(ids)
 
     assert asyncio.run(cancel_again()) == answers
+
+
+def test_wrong_id_or_client_cancels_nothing(
+    cluster: Path, bank: Client, accounts: Accounts
+) -> None:
+    paid, lost = accounts.build_postings(2)
+    bank.submit(paid)
+    with pytest.raises(lc.InvalidRequestError, match=r"ids\[1\].* is posted at position"):
+        bank.cancel_ids([lost.transaction_id, f"{paid.transaction_id!s} "])
+    assert bank.look_up_ids([lost.transaction_id])[0].status == "not_seen"
+    with Client(cluster) as default_client:
+        with pytest.raises(lc.InvalidRequestError, match="created with its name"):
+            default_client.cancel_ids([lost.transaction_id])
+        with pytest.raises(lc.InvalidRequestError, match="client_id=1 is posted"):
+            default_client.look_up_ids([paid.transaction_id])

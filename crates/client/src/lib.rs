@@ -22,6 +22,7 @@
 //! # }
 //! ```
 
+mod batch;
 mod cancellation;
 mod client;
 mod connection;
@@ -34,11 +35,13 @@ mod node_link;
 mod pipeline;
 mod reader;
 mod rejections;
+mod similar_ids;
 mod stall_detector;
 mod statement_discovery;
 mod statement_pages;
 mod tail;
 
+pub use cancellation::find_cancellation_refusal;
 pub use client::{Client, Outcome, Submission, VersionedOutcome};
 pub use connection::{
     FullStatus, confirm_disk, exchange_control_state, fetch_frontiers, fetch_full_status,
@@ -52,6 +55,7 @@ pub use lanecast_client_core::{
 pub use ledger_reads::AccountPage;
 pub use pipeline::{EventReceiver, Submitter, open_pipeline};
 pub use reader::{QueryAnswer, Reader};
+pub use similar_ids::{CheckedIds, SimilarId, SimilarIdSearch, list_local_banks};
 pub use stall_detector::StallDetector;
 pub use statement_pages::StatementCursor;
 pub use tail::{Tail, TailBatch};

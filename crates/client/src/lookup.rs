@@ -64,7 +64,7 @@ pub(crate) async fn look_up_ids(
     }
 }
 
-fn is_conclusive(status: IdStatus) -> bool {
+pub(crate) fn is_conclusive(status: IdStatus) -> bool {
     !matches!(status, IdStatus::Unavailable | IdStatus::Final { result: None, .. })
 }
 

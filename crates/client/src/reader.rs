@@ -109,6 +109,10 @@ impl Reader {
         .await
     }
 
+    pub(crate) fn get_deadline(&self) -> Duration {
+        self.gateway_link.get_deadline()
+    }
+
     /// Returns the epoch of the statuses that the latest lookup has returned, or `None` if no gateway has
     /// been reached. It never decreases. Once it increases, the statuses of earlier lookups may be void.
     pub fn get_lookup_epoch(&self) -> Option<Epoch> {

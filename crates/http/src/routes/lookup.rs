@@ -1,6 +1,7 @@
 //! Lookups by transaction ID. An ID that is not in the order has a status, never the code 404.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::time::{Duration, Instant};
 
 use axum::Extension;
@@ -8,10 +9,10 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Request};
 use axum::http::{StatusCode, Uri};
 use axum::response::Response;
-use lanecast_client::ClientError;
+use lanecast_client::{CheckedIds, ClientError, SimilarIdSearch, find_cancellation_refusal};
 use lanecast_ledger::Operation;
 use lanecast_postings::{IntegerStyle, Posting, Record, parse_id};
-use lanecast_protocol::{BusinessDate, ClientId, IdStatus, Refusal, SubmitStatus};
+use lanecast_protocol::{BusinessDate, ClientId, IdStatus, Refusal};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
@@ -21,13 +22,15 @@ use crate::body::{
     parse_query, read_json_body,
 };
 use crate::error::{ApiError, ErrorBody};
-use crate::quota::Resource;
+use crate::quota::{Permit, Resource};
 use crate::schemas::{Date, Encoding, LookUpAnswer, LookUpAnswers};
 use crate::state::Caller;
 
 /// The limit on a lookup's first answer. It leaves one attempt to a lookup that has waited for a reader for
 /// [`CALL_TIMEOUT`], while other lookups retried inconclusive IDs.
 const FIRST_ANSWER_TIMEOUT: Duration = CALL_TIMEOUT.saturating_add(Duration::from_millis(1500));
+/// A cancellation leaves the IDs that it has not checked by then to its repetition.
+const SIMILAR_ID_SEARCH_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -91,8 +94,8 @@ pub(super) async fn look_up_transactions(
 
 /// Make the outcomes of at most 10,000 of the caller's transaction IDs final
 ///
-/// Submits the operation `cancel` under each ID, and then looks it up. Repeat the request for each that is neither
-/// `final` with a `result` nor `expired`.
+/// Submits the operation `cancel` under each ID that is not ordered. Repeat the request for each that is neither
+/// `final` with a `result` nor `expired`. An unused ID that is posted with another date or spelling gets 400.
 #[utoipa::path(post, path = "/v1/cancellations", request_body = LookUp, responses(
     (status = 200, body = LookUpAnswers, description = "`final` has the original `result`, or `cancelled` if the ID is never paid."),
     (status = "default", body = ErrorBody, description = "The request has failed. Some IDs may be cancelled."),
@@ -114,32 +117,73 @@ async fn answer_ids(
         parse_json(&body)?;
     memory.add_amount(transaction_ids.len() * ELEMENT_MEMORY_BYTES)?;
     let ids = transaction_ids.into_iter().enumerate().map(|(index, text)| {
-        decode_id(text, transaction_id_encoding, transaction_id_date).map_err(|message| {
-            let error = ApiError::new(StatusCode::BAD_REQUEST, message);
-            error.with_location(Some("transaction_ids".to_owned()), Some(index))
-        })
+        decode_id(text, transaction_id_encoding, transaction_id_date)
+            .map_err(|message| build_id_error(index, message))
     });
     let ids: Vec<_> = ids.collect::<Result<_, _>>()?;
-    if cancels_ids {
-        if client_id.is_some() {
-            let message = "a client cancels only its own IDs; omit client_id";
-            return Err(ApiError::from_invalid_field("client_id", message));
-        }
-        let build_posting = |id: &Vec<u8>| {
-            Posting::new(id.clone(), &Operation::Cancel {}, b"").expect("the ID has a valid size")
-        };
-        let postings = ids.iter().map(build_posting).collect();
-        let batch = caller.get_backend().submitter.submit_batch(postings, memory).await;
-        let refusal = SubmitStatus::Refused(Refusal::Unauthorized);
-        if batch.outcomes.iter().any(|outcome| outcome.status == refusal) {
-            return Err(ApiError::new(StatusCode::FORBIDDEN, Refusal::Unauthorized.to_string()));
-        }
-        memory = batch.memory;
+    let statuses;
+    if !cancels_ids {
+        statuses = fetch_statuses(&caller, client_id, &ids).await?;
+    } else if client_id.is_none() {
+        (statuses, memory) = cancel_ids(&caller, &ids, memory).await?;
+    } else {
+        let message = "a client cancels only its own IDs; omit client_id";
+        return Err(ApiError::from_invalid_field("client_id", message));
     }
-    let statuses = fetch_statuses(&caller, client_id, &ids).await?;
     let answers = (ids.iter().zip(&statuses))
         .map(|(id, &status)| Record::from_lookup(id, status).into_json(IntegerStyle::String));
     Ok(build_json_response(&BTreeMap::from([("answers", LazyArray(answers))]), memory))
+}
+
+fn build_id_error(index: usize, message: impl Display) -> ApiError {
+    let error = ApiError::new(StatusCode::BAD_REQUEST, message);
+    error.with_location(Some("transaction_ids".to_owned()), Some(index))
+}
+
+/// Submits nothing for an ID that is final, so a repeated request continues where a limit has ended this one.
+async fn cancel_ids(
+    caller: &Caller,
+    ids: &[Vec<u8>],
+    memory: Permit,
+) -> Result<(Vec<IdStatus>, Permit), ApiError> {
+    let deadline = Some(Instant::now() + SIMILAR_ID_SEARCH_DURATION);
+    let search = SimilarIdSearch { deadline, ..SimilarIdSearch::BEFORE_CANCELLATION };
+    let checked = check_ids(caller, ids, &search).await?;
+    let indexes = checked.list_open_indexes();
+    if indexes.is_empty() {
+        return Ok((checked.statuses, memory));
+    }
+    let postings = indexes.iter().map(|&index| {
+        Posting::new(ids[index].clone(), &Operation::Cancel {}, b"").expect("the ID is valid")
+    });
+    let batch = caller.get_backend().submitter.submit_batch(postings.collect(), memory).await;
+    for (index, outcome) in indexes.into_iter().zip(batch.outcomes) {
+        match find_cancellation_refusal(outcome) {
+            Some(refusal @ Refusal::Unauthorized) => {
+                return Err(ApiError::new(StatusCode::FORBIDDEN, refusal));
+            }
+            Some(refusal) => return Err(build_id_error(index, refusal)),
+            None => {}
+        }
+    }
+    Ok((check_ids(caller, ids, &search.select_final_search()).await?.statuses, batch.memory))
+}
+
+async fn check_ids(
+    caller: &Caller,
+    ids: &[Vec<u8>],
+    search: &SimilarIdSearch<'_>,
+) -> Result<CheckedIds, ApiError> {
+    let readers = &caller.get_backend().lookup_readers;
+    let lookup = async { readers.lease_reader().await?.look_up_similar_ids(ids, search).await };
+    let checked = match tokio::time::timeout(FIRST_ANSWER_TIMEOUT, lookup).await {
+        Err(_) | Ok(Err(ClientError::DeadlineExceeded { .. })) => {
+            CheckedIds::from(vec![IdStatus::Unavailable; ids.len()])
+        }
+        Ok(checked) => checked?,
+    };
+    checked.check_similar_ids().map_err(|(index, cause)| build_id_error(index, cause))?;
+    Ok(checked)
 }
 
 fn decode_id(

@@ -47,6 +47,8 @@ pub async fn check_hold_in_balances_and_statements(cluster: &TestCluster) {
 pub async fn check_cancellation(cluster: &TestCluster) {
     let bank = Api::open(cluster, "bank-5");
     let paid = bank.post_json("transactions", &build_transfer("paid", 50, 60, 1), 200).await;
+    let request = json!({"transaction_ids": ["lost", "PAID"]});
+    assert_eq!(bank.post_json("cancellations", &request, 400).await["index"], 1);
     let request = json!({"transaction_ids": ["paid", "lost"]});
     let answers = bank.post_json("cancellations", &request, 200).await["answers"].take();
     assert_eq!(select_field(answers.clone(), "result"), json!(["posted", "cancelled"]));

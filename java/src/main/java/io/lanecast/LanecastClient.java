@@ -106,14 +106,32 @@ public final class LanecastClient implements AutoCloseable {
     /**
      * Cancels each of at most 10,000 IDs that was not ordered, and then looks all up. The result {@code cancelled}
      * means that the ID is never paid. Repeat the call for an ID that has no result and is not {@code expired}.
+     *
+     * @throws LanecastException if an ID is unused, but posted with another date or spelling
      */
     public List<LookupAnswer> cancelIds(List<String> transactionIds) throws InterruptedException {
-        return fetchIdAnswers("cancellations", transactionIds, Map.of());
+        return repeatCancellations(transactionIds, Map.of());
     }
 
     /** Cancels IDs that were submitted with {@link Posting#withIdDate}. */
     public List<LookupAnswer> cancelIds(List<String> transactionIds, LocalDate date) throws InterruptedException {
-        return fetchIdAnswers("cancellations", transactionIds, Map.of("transaction_id_date", date.toString()));
+        return repeatCancellations(transactionIds, Map.of("transaction_id_date", date.toString()));
+    }
+
+    /** Repeats the request while each leaves fewer IDs without a result, as under a rate limit. */
+    private List<LookupAnswer> repeatCancellations(List<String> transactionIds, Map<String, ?> fields)
+            throws InterruptedException {
+        long previousCount = transactionIds.size();
+        while (true) {
+            List<LookupAnswer> answers = fetchIdAnswers("cancellations", transactionIds, fields);
+            long openCount = answers.stream()
+                    .filter(answer -> answer.findResult().isEmpty() && !answer.getStatus().equals("expired"))
+                    .count();
+            if (openCount == 0 || openCount >= previousCount) {
+                return answers;
+            }
+            previousCount = openCount;
+        }
     }
 
     private List<LookupAnswer> fetchIdAnswers(String path, List<String> transactionIds, Map<String, ?> fields)

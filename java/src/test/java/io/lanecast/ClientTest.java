@@ -218,7 +218,9 @@ class ClientTest {
             assertEquals(position, submitPosted(bank, posting.withIdDate(date)));
             assertEquals(Status.INVALID, bank.submit(posting).join().getStatus());
             assertEquals(position, bank.lookUpIds(List.of("dated"), date).get(0).findPosition().orElseThrow());
-            assertEquals("cancelled", bank.cancelIds(List.of("dated"), date.minusDays(1)).get(0).getText("result"));
+            assertThrows(LanecastException.class, () -> bank.cancelIds(List.of("dated"), date.minusDays(1)));
+            assertEquals("posted", bank.cancelIds(List.of("dated"), date).get(0).getText("result"));
+            assertEquals("cancelled", bank.cancelIds(List.of("lost"), date).get(0).getText("result"));
         }
         assertEquals(2, fetchBalance(91));
     }
