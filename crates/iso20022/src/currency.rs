@@ -54,6 +54,11 @@ pub(crate) fn format_decimal(minor_units: u128, exponent: u8) -> String {
 }
 
 impl Currency {
+    /// Returns the number of decimal places.
+    pub fn get_exponent(self) -> u8 {
+        self.exponent
+    }
+
     /// Returns the minor units of the element `name`, whose content is `text`.
     pub(crate) fn parse_amount(self, name: &str, text: &str) -> Result<u64, String> {
         let amount = parse_decimal(text, self.exponent);

@@ -3,6 +3,11 @@
 #[path = "../../client/tests/mock_cluster/mod.rs"]
 mod mock_cluster;
 
+#[path = "client_commands/cancellation.rs"]
+mod cancellation;
+#[path = "client_commands/decimal_places.rs"]
+mod decimal_places;
+
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -27,6 +32,7 @@ struct SerialOrder {
     reverses_requests: bool,
     omits_results: bool,
     refused_id: Option<&'static [u8]>,
+    submitted_ids: Vec<Vec<u8>>,
 }
 
 impl SerialOrder {
@@ -35,6 +41,7 @@ impl SerialOrder {
     }
 
     fn order_transaction(&mut self, new: Transaction<'_>) -> SubmitStatus {
+        self.submitted_ids.push(new.id.into());
         if self.refused_id == Some(new.id) {
             return SubmitStatus::Refused(Refusal::Unavailable);
         }
@@ -48,6 +55,17 @@ impl SerialOrder {
         self.ledger.apply_batch(position, &batch, &mut self.results);
         self.log.push(batch);
         SubmitStatus::Ordered(position)
+    }
+
+    fn find_status(&self, query: Transaction<'_>) -> IdStatus {
+        let mut transactions = self.iter_transactions();
+        match transactions.find(|(_, old)| (old.client_id, old.id) == (query.client_id, query.id)) {
+            Some((position, _)) => {
+                let result = (!self.omits_results).then(|| self.results[position.0 as usize]);
+                IdStatus::Final { position, result, time: None }
+            }
+            None => IdStatus::NotSeen { as_of: Position(self.log.len() as u64) },
+        }
     }
 
     fn answer_request(&mut self, client_id: ClientId, request: Request) -> Response {
@@ -82,6 +100,9 @@ impl SerialOrder {
                 }
             }
             Request::Head => Response::Head(end),
+            Request::LookUp { batch } => {
+                Response::LookUp(batch.iter().map(|query| self.find_status(query)).collect())
+            }
             Request::ProcessStatus | Request::StageTimes | Request::EnableReceipts => {
                 unreachable!("the transport answers it")
             }
@@ -100,8 +121,7 @@ impl SerialOrder {
             | Request::RuleStatus
             | Request::ShardTail { .. }
             | Request::ReplicaList
-            | Request::Query { .. }
-            | Request::LookUp { .. } => {
+            | Request::Query { .. } => {
                 panic!("unexpected request {request:?}")
             }
             Request::Tail { from, .. } => {
@@ -140,6 +160,12 @@ impl Fixture {
         let fixture = Fixture { _nodes, cluster, order };
         let output = fixture.run_command("submit", OPENING);
         assert_eq!(read_stdout(&output, 0), "\"open\" ordered at position 0: posted\n");
+        fixture
+    }
+
+    fn start_with_second_rules() -> Fixture {
+        let fixture = Fixture::start();
+        fixture.order.lock().unwrap().ledger.set_rule_version(RuleVersion(2));
         fixture
     }
 
@@ -261,7 +287,7 @@ fn submit_sends_no_row_to_a_cluster_that_was_restored_meanwhile() {
     });
     stdin.write_all(format_transfer("debit", 1).as_bytes()).unwrap();
     let line = lines.next().unwrap().unwrap();
-    assert!(line.contains("not recorded; the cluster was restored"), "{line}");
+    assert!(line.contains("an earlier one may be posted; the cluster was restored"), "{line}");
     assert_eq!(child.wait().unwrap().code(), Some(2));
 }
 

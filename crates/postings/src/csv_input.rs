@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use crate::csv_cells::Cells;
 use crate::field::Field;
 use crate::posting::{Fields, OPERATION_NAMES};
+use crate::row_reader::CONTROL_RECORD_RESULT;
 use crate::spreadsheet::{APOSTROPHE_ENCODING, describe_altered_id, get_excess_digits};
 use crate::text::{quote_excerpt, truncate_text};
 use crate::{InvalidPosting, ReadOptions, TRANSACTION_COLUMNS};
@@ -67,6 +68,12 @@ pub(crate) struct Header {
     columns: Vec<Column>,
     /// The index of `client_id`, if the file is an export.
     client_id_index: Option<usize>,
+    /// The indexes of `result` and `payload_hex`, if the file is an export.
+    export_indexes: Option<(usize, usize)>,
+    /// The columns that describe the payment of an ID. Their cells are not validated.
+    payment_columns: Vec<Column>,
+    /// Whether the input has one ID per line, and no header.
+    pub is_id_list: bool,
     /// The quoted names of the columns that are neither fields nor written by an export.
     pub unknown_names: Vec<String>,
     unnamed_indexes: Vec<usize>,
@@ -80,6 +87,9 @@ impl Header {
             cell_count: 1,
             columns: vec![Column { field: Field::TransactionId, index: 0, is_exact: false }],
             client_id_index: None,
+            export_indexes: None,
+            payment_columns: Vec::new(),
+            is_id_list: true,
             unknown_names: Vec::new(),
             unnamed_indexes: Vec::new(),
         }
@@ -91,6 +101,9 @@ impl Header {
             cell_count: cells.get_count(),
             columns: Vec::new(),
             client_id_index: find_column(cells, "position").and(find_column(cells, "client_id")),
+            export_indexes: find_column(cells, "result").zip(find_column(cells, "payload_hex")),
+            payment_columns: Vec::new(),
+            is_id_list: false,
             unknown_names: Vec::new(),
             unnamed_indexes: Vec::new(),
         };
@@ -131,9 +144,9 @@ impl Header {
         Err(format!("unknown columns {names}; {memo_advice}{UNKNOWN_COLUMN_ADVICE}"))
     }
 
-    /// Removes all columns but those of the ID.
+    /// Moves all columns but those of the ID to `payment_columns`.
     pub fn retain_id_columns(&mut self) {
-        self.columns.retain(|column| {
+        (self.columns, self.payment_columns) = self.columns.drain(..).partition(|column| {
             matches!(
                 column.field,
                 Field::TransactionId | Field::TransactionIdEncoding | Field::TransactionIdDate
@@ -165,14 +178,24 @@ impl Header {
                  and quote a cell that contains {separator:?}"
             )));
         }
-        if may_be_truncated {
-            self.check_last_cell(cells)?;
+        if let Some((result_index, payload_index)) = self.export_indexes {
+            fields.is_control_record = cells.get_cell(result_index).trim() == CONTROL_RECORD_RESULT;
+            // An empty cell is an empty payload only if the ledger has rejected the row as one.
+            let digits = cells.get_cell(payload_index).trim().trim_start_matches('\'');
+            let is_malformed = cells.get_cell(result_index).trim() == "malformed_operation";
+            fields.payload_digits = (is_malformed || !digits.is_empty()).then_some(digits);
         }
-        if self.find_index(Field::Operation).is_none() {
+        if may_be_truncated {
+            self.check_last_cell(cells, options)?;
+        }
+        if self.find_index(Field::Operation).is_none() && self.payment_columns.is_empty() {
             fields.set_text(Field::Operation, "transfer".into());
         }
-        for column in &self.columns {
-            let text = self.read_cell(cells, column);
+        for column in self.columns.iter().chain(&self.payment_columns) {
+            let (cell, text) = (cells.get_cell(column.index), self.read_cell(cells, column));
+            if column.field == Field::TransactionId && text != cell && text == cell.trim() {
+                fields.padded_id = Some(cell);
+            }
             if !text.is_empty() {
                 fields.set_text(column.field, text);
             }
@@ -222,12 +245,14 @@ impl Header {
             (Field::Operation, name) if name != "transfer" => {
                 name.to_ascii_lowercase().replace([' ', '-'], "_").into()
             }
+            // Release 0.4.0 exports `'NAN`.
+            (Field::Currency, text) => text.trim_start_matches('\'').into(),
             (_, text) => text.into(),
         }
     }
 
     /// Refuses a last cell that may be the prefix of another value of its column.
-    fn check_last_cell(&self, cells: &Cells) -> Result<(), InvalidPosting> {
+    fn check_last_cell(&self, cells: &Cells, options: &ReadOptions) -> Result<(), InvalidPosting> {
         let Some(column) = self.columns.last().filter(|column| column.index + 1 == self.cell_count)
         else {
             return Ok(());
@@ -259,6 +284,7 @@ impl Header {
             {
                 true
             }
+            Field::TransactionIdDate if options.default_id_date.is_some() => is_quoted,
             Field::TransactionIdEncoding | Field::MemoEncoding | Field::ReasonEncoding
                 if !text.is_empty() =>
             {

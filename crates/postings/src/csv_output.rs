@@ -123,6 +123,8 @@ fn write_value(
     match value {
         Value::Null => {}
         Value::Name(name) => cell.extend(name.as_bytes()),
+        // It has three letters, and no column for an encoding.
+        Value::Text(code) if name == Field::Currency.get_name() => cell.extend(code.as_bytes()),
         Value::Text(text) => {
             let text = escape_message(text);
             write_text(
@@ -132,7 +134,10 @@ fn write_value(
             );
         }
         Value::Bytes(bytes) => {
-            if let Some(text) = str::from_utf8(bytes).ok().filter(|text| !requires_hex(text)) {
+            // An empty cell is an absent field.
+            let is_empty_reason = bytes.is_empty() && name == Field::Reason.get_name();
+            let text = str::from_utf8(bytes).ok().filter(|_| !is_empty_reason);
+            if let Some(text) = text.filter(|text| !requires_hex(text)) {
                 return Ok(write_text(cell, name, text));
             }
             write!(cell, "0x{}", hex::encode(bytes))?;

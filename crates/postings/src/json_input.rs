@@ -10,6 +10,7 @@ use serde_json::value::RawValue;
 use crate::ReadOptions;
 use crate::field::Field;
 use crate::posting::{Fields, InvalidPosting, Posting};
+use crate::row_reader::CONTROL_RECORD_RESULT;
 use crate::text::{quote_excerpt, truncate_text};
 
 /// The largest integer that no other integer is rounded to as a double.
@@ -92,6 +93,11 @@ impl<'a> FieldVisitor<'a, '_> {
             Some(field) => field,
             None if self.options.ignores_unknown_fields => {
                 self.has_position |= key == "position";
+                self.fields.is_control_record |=
+                    key == "result" && value_json.trim_matches('"') == CONTROL_RECORD_RESULT;
+                if key == "payload_hex" && value_json.starts_with('"') {
+                    self.fields.payload_digits = Some(value_json.trim_matches('"'));
+                }
                 self.client_id = self.client_id.or((key == "client_id").then_some(value_json));
                 return Ok(());
             }

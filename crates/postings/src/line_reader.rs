@@ -4,6 +4,8 @@ use std::io::{self, BufRead, BufReader};
 
 /// Enough for the largest memo with every byte escaped.
 pub(crate) const LINE_BYTES_MAX: usize = 256 << 10;
+/// Reading stops instead of skipping more than about this much of an oversized line.
+const SKIPPED_BYTES_MAX: usize = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum LineError {
@@ -29,6 +31,8 @@ pub(crate) struct LineReader<R> {
     input: R,
     line_count: u64,
     is_after_carriage_return: bool,
+    /// Whether the rest of an oversized line is unread.
+    is_inside_line: bool,
 }
 
 impl<R> LineReader<BufReader<R>> {
@@ -42,11 +46,19 @@ impl<R> LineReader<BufReader<R>> {
 
 impl<R: BufRead> LineReader<R> {
     pub fn new(input: R) -> LineReader<R> {
-        LineReader { input, line_count: 0, is_after_carriage_return: false }
+        LineReader { input, line_count: 0, is_after_carriage_return: false, is_inside_line: false }
     }
 
-    /// Returns the next line as soon as it is complete, or `None` at the end of the input.
+    /// Returns the next line as soon as it is complete or oversized, or `None` at the end of the input.
     pub fn read_line(&mut self) -> io::Result<Option<Line>> {
+        let mut skipped_bytes = 0;
+        while self.is_inside_line {
+            skipped_bytes += self.read_line_bytes()?.0.len();
+            if skipped_bytes > SKIPPED_BYTES_MAX {
+                let message = format!("line {}: {}", self.line_count, LineError::TooLong);
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+        }
         let (bytes, has_line_break) = self.read_line_bytes()?;
         if bytes.is_empty() && !has_line_break {
             return Ok(None);
@@ -67,9 +79,11 @@ impl<R: BufRead> LineReader<R> {
         Ok(Some(Line { number: self.line_count, text, error, has_line_break }))
     }
 
-    /// Consumes a line. Returns at most `LINE_BYTES_MAX + 1` bytes, and whether a line break followed.
+    /// Consumes a line, or its start if that has over `LINE_BYTES_MAX` bytes. Returns at most one more than
+    /// that, and whether a line break followed.
     fn read_line_bytes(&mut self) -> io::Result<(Vec<u8>, bool)> {
         let mut bytes = Vec::new();
+        self.is_inside_line = false;
         loop {
             let buffer = match self.input.fill_buf() {
                 Ok([]) => return Ok((bytes, false)),
@@ -89,6 +103,10 @@ impl<R: BufRead> LineReader<R> {
                 return Ok((bytes, true));
             }
             self.input.consume(length);
+            if bytes.len() > LINE_BYTES_MAX {
+                self.is_inside_line = true;
+                return Ok((bytes, false));
+            }
         }
     }
 }

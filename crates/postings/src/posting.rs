@@ -61,6 +61,10 @@ impl Posting {
     pub fn new(id: Vec<u8>, operation: &Operation, memo: &[u8]) -> Result<Posting, InvalidPosting> {
         let mut payload = Vec::with_capacity(Operation::TRANSFER_BYTES + memo.len());
         operation.encode(memo, &mut payload);
+        Posting::from_payload(id, payload)
+    }
+
+    fn from_payload(id: Vec<u8>, payload: Vec<u8>) -> Result<Posting, InvalidPosting> {
         let Err(refusal) = Refusal::check_sizes(&id, &payload) else {
             return Ok(Posting { id, payload });
         };
@@ -104,21 +108,32 @@ pub(crate) struct Fields<'a> {
     texts: [Option<Cow<'a, str>>; Field::NAMES.len()],
     /// Whether a JSON number above 2^53 - 1 is an error.
     pub requires_safe_numbers: bool,
-    /// Whether an operation of rule version 1 ignores the fields of version 2, as it does unknown ones.
+    /// Whether an operation ignores an unused `currency` or `reason`, and one of rule version 1 all fields
+    /// of version 2, as it does unknown ones.
     pub ignores_unknown_fields: bool,
     major_units: Option<MajorUnits>,
     /// The date of the ID, if the field `transaction_id_date` is absent.
     default_id_date: Option<BusinessDate>,
+    pub is_for_cancellation: bool,
+    /// The CSV cell of the ID, if trimming has changed it.
+    pub padded_id: Option<&'a str>,
+    /// The `payload_hex` of an export's row, which applies if the row has no operation.
+    pub payload_digits: Option<&'a str>,
+    pub is_control_record: bool,
 }
 
 impl<'a> Fields<'a> {
     pub fn with_options(options: &ReadOptions) -> Fields<'a> {
-        let ReadOptions { major_units, default_id_date, .. } = *options;
-        Fields { major_units, default_id_date, ..Fields::default() }
+        let ReadOptions { major_units, default_id_date, is_for_cancellation, .. } = *options;
+        Fields { major_units, default_id_date, is_for_cancellation, ..Fields::default() }
     }
 
     pub fn set_text(&mut self, field: Field, text: Cow<'a, str>) {
         self.texts[field as usize] = Some(text);
+    }
+
+    pub fn get_text(&self, field: Field) -> Option<&str> {
+        self.texts[field as usize].as_deref()
     }
 
     /// Adds the ID of these fields to `error`, if it is readable.
@@ -131,6 +146,17 @@ impl<'a> Fields<'a> {
 
     pub fn into_posting(mut self) -> Result<Posting, InvalidPosting> {
         let id = self.take_id()?;
+        if let Some(digits) = self.payload_digits
+            && self.texts.iter().all(Option::is_none)
+        {
+            return match hex::decode(digits) {
+                Ok(payload) => Posting::from_payload(id, payload),
+                Err(error) => {
+                    let message = format!("payload_hex is not hexadecimal: {error}");
+                    Err(InvalidPosting::from(message).with_id(id))
+                }
+            };
+        }
         let memo = self.texts[Field::Memo as usize].take().unwrap_or_default();
         let memo = self.decode_bytes(Field::Memo, memo, Field::MemoEncoding);
         match memo.and_then(|memo| Ok((self.take_operation()?, memo))) {
@@ -224,8 +250,12 @@ impl<'a> Fields<'a> {
                 )));
             }
         };
-        if self.ignores_unknown_fields && operation.get_rule_version() == RuleVersion::FIRST {
-            let fields = Field::ALL.iter().filter(|field| field.is_of_second_version());
+        if self.ignores_unknown_fields {
+            let is_of_first_version = operation.get_rule_version() == RuleVersion::FIRST;
+            let fields = Field::ALL.iter().filter(|field| {
+                matches!(field, Field::Currency | Field::Reason)
+                    || (is_of_first_version && field.is_of_second_version())
+            });
             fields.for_each(|&field| self.texts[field as usize] = None);
         }
         self.require_all_used(&name)?;

@@ -3,21 +3,27 @@
 use std::collections::VecDeque;
 use std::fmt::Display;
 use std::io::{self, BufRead, BufReader, Read};
+use std::sync::LazyLock;
 
 use encoding_rs::{Encoding, UTF_8};
 use lanecast_protocol::{BusinessDate, ClientId};
+use regex::Regex;
 
 use crate::csv_cells::{Cells, RowEnd};
 use crate::csv_input::{Header, SEPARATORS, is_header, resembles_posting};
+use crate::field::Field;
+use crate::id_row::check_list_line;
 use crate::json_input::read_json_fields;
 use crate::line_reader::{Line, LineError, LineReader};
 use crate::posting::Fields;
 use crate::text::quote_excerpt;
 use crate::text_decoder::TextDecoder;
-use crate::{InvalidPosting, MajorUnits, Posting};
+use crate::{IdRow, InvalidPosting, MajorUnits, Posting};
 
 /// The most lines, blank ones aside, that are searched for a CSV header or a JSON object.
 pub(crate) const PREAMBLE_LINE_COUNT_MAX: usize = 32;
+/// The `result` of an export's row that holds no client's transaction.
+pub(crate) const CONTROL_RECORD_RESULT: &str = "control_record";
 
 #[derive(Clone, Debug, Default)]
 pub struct ReadOptions {
@@ -34,6 +40,8 @@ pub struct ReadOptions {
     pub client_id: Option<ClientId>,
     /// The date of the IDs whose rows have no `transaction_id_date`.
     pub default_id_date: Option<BusinessDate>,
+    /// Whether the IDs are used up for good, so that no line is guessed to be one.
+    pub is_for_cancellation: bool,
 }
 
 impl ReadOptions {
@@ -88,6 +96,7 @@ pub struct RowReader<R, T> {
     /// `None` for JSON Lines.
     header: Option<Header>,
     has_second_header: bool,
+    has_control_record: bool,
     cells: Cells,
     notices: Vec<String>,
 }
@@ -99,7 +108,7 @@ impl<R: Read> RowReader<R, Posting> {
     }
 }
 
-impl<R: Read> RowReader<R, Vec<u8>> {
+impl<R: Read> RowReader<R, IdRow> {
     /// Like `open_postings`, but reads only IDs, and also accepts a list with one ID per line.
     pub fn open_ids(input: R, options: ReadOptions) -> Result<Self, InputError> {
         RowReader::open_id_stream(input, options, || false)
@@ -112,9 +121,9 @@ impl<R: Read> RowReader<R, Vec<u8>> {
         options: ReadOptions,
         is_paused: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Result<Self, InputError> {
-        let options =
-            ReadOptions { ignores_unknown_fields: true, trusts_last_row: true, ..options };
-        RowReader::open(input, options, true, Some(Box::new(is_paused)), |fields| fields.into_id())
+        let trusts_last_row = options.trusts_last_row || !options.is_for_cancellation;
+        let options = ReadOptions { ignores_unknown_fields: true, trusts_last_row, ..options };
+        RowReader::open(input, options, true, Some(Box::new(is_paused)), IdRow::from_fields)
     }
 }
 
@@ -139,6 +148,7 @@ impl<R: Read, T> RowReader<R, T> {
             is_id_only,
             header: None,
             has_second_header: false,
+            has_control_record: false,
             cells: Cells::default(),
             notices: Vec::new(),
         };
@@ -291,7 +301,7 @@ impl<R: Read, T> RowReader<R, T> {
             let content = match self.header.as_ref().map(|header| header.separator) {
                 _ if line.error.is_none() && line.text.trim().is_empty() => None,
                 Some(separator) => self.read_csv_row(&line, separator)?,
-                None => Some(self.parse_json_line(&line)),
+                None => self.parse_json_line(&line),
             };
             if let Some(content) = content {
                 return Ok(Some(Row { line_number: line.number, content }));
@@ -299,15 +309,21 @@ impl<R: Read, T> RowReader<R, T> {
         }
     }
 
-    fn parse_json_line(&self, line: &Line) -> Result<T, InvalidPosting> {
+    /// Returns `None` for a control record.
+    fn parse_json_line(&mut self, line: &Line) -> Option<Result<T, InvalidPosting>> {
         if let Some(error) = line.error {
-            return Err(error.to_string().into());
+            return Some(Err(error.to_string().into()));
         }
         let mut fields = Fields::with_options(&self.options);
-        match read_json_fields(&line.text, &self.options, &mut fields) {
-            Ok(()) => (self.convert_fields)(fields),
-            Err(error) => Err(fields.attach_id(error)),
+        let outcome = read_json_fields(&line.text, &self.options, &mut fields);
+        convert_row(fields, outcome, self.convert_fields).or_else(|| self.skip_control_record())
+    }
+
+    fn skip_control_record(&mut self) -> Option<Result<T, InvalidPosting>> {
+        if !std::mem::replace(&mut self.has_control_record, true) {
+            self.notices.push("ignoring the export's control records".to_owned());
         }
+        None
     }
 
     /// Reads the row that starts with `line`. Returns `None` for empty cells and for a header.
@@ -316,6 +332,13 @@ impl<R: Read, T> RowReader<R, T> {
         line: &Line,
         separator: char,
     ) -> Result<Option<Result<T, InvalidPosting>>, InputError> {
+        if self.header.as_ref().is_some_and(|header| header.is_id_list)
+            && line.error.is_none()
+            && let Err(error) = check_list_line(&line.text, &self.options)
+            && !self.cells.start_row(&line.text, separator).is_ok_and(|()| is_header(&self.cells))
+        {
+            return Ok(Some(Err(error)));
+        }
         let read_line = || take_line(&mut self.unread_lines, &mut self.lines);
         let RowEnd { line_error, has_line_break } =
             match self.cells.read_row(line, separator, read_line)? {
@@ -331,20 +354,19 @@ impl<R: Read, T> RowReader<R, T> {
             self.has_second_header = true;
             return Ok(None);
         }
-        Ok(Some(match line_error {
-            Some(error) => Err(error.to_string().into()),
+        Ok(match line_error {
+            Some(error) => Some(Err(error.to_string().into())),
             None => self.convert_cells(has_line_break),
-        }))
+        })
     }
 
-    fn convert_cells(&mut self, has_line_break: bool) -> Result<T, InvalidPosting> {
+    /// Returns `None` for a control record.
+    fn convert_cells(&mut self, has_line_break: bool) -> Option<Result<T, InvalidPosting>> {
         let header = self.header.as_mut().expect("the input is CSV");
         let may_be_truncated = !(has_line_break || self.options.trusts_last_row);
         let mut fields = Fields::with_options(&self.options);
-        match header.read_fields(&self.cells, may_be_truncated, &self.options, &mut fields) {
-            Ok(()) => (self.convert_fields)(fields),
-            Err(error) => Err(fields.attach_id(error)),
-        }
+        let outcome = header.read_fields(&self.cells, may_be_truncated, &self.options, &mut fields);
+        convert_row(fields, outcome, self.convert_fields).or_else(|| self.skip_control_record())
     }
 }
 
@@ -355,12 +377,30 @@ fn take_line(
     unread_lines.pop_front().map_or_else(|| lines.read_line(), |line| Ok(Some(line)))
 }
 
+/// `outcome` is that of reading `fields`. Returns `None` for a control record.
+fn convert_row<T>(
+    fields: Fields<'_>,
+    outcome: Result<(), InvalidPosting>,
+    convert_fields: ConvertFields<T>,
+) -> Option<Result<T, InvalidPosting>> {
+    match outcome {
+        _ if fields.is_control_record && fields.get_text(Field::Operation).is_none() => None,
+        Ok(()) => Some(convert_fields(fields)),
+        Err(error) => Some(Err(fields.attach_id(error))),
+    }
+}
+
+/// Matches a declaration, a comment or a start tag, but not an ID such as `<a1@example.com>`.
+static XML_START: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^<(\?xml|!--|[A-Za-z_][\w:.-]*(\s|/?>|$))").expect("the pattern is valid")
+});
+
 fn describe_other_format(line: &str) -> Option<&'static str> {
     let after_bracket = line.strip_prefix('[').map(str::trim_start);
     if line.starts_with("PK\u{3}\u{4}") {
         Some("the input is a ZIP archive or a workbook; save it as CSV")
-    } else if line.starts_with("<?xml") || line.starts_with("<Document") {
-        Some("the input is XML; `submit` reads a pacs.008 with --account-map")
+    } else if XML_START.is_match(line) {
+        Some("the input is XML; a pacs.008 needs --account-map")
     } else if after_bracket.is_some_and(|rest| rest.is_empty() || rest.starts_with('{')) {
         Some("the input is a JSON array; write one object per line, as jq -c '.[]' does")
     } else {

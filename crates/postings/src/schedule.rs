@@ -14,6 +14,9 @@
 //! | Any | Barrier |
 //!
 //! A reservation counts as a debit, and the end of a hold as a credit of both of its accounts.
+//! Of the postings that wait for no other, the earliest is submitted first, so that the end of a hold does not
+//! queue behind later reservations. A reservation whose end can depend on further postings is submitted only
+//! after all earlier ones, the ends of holds aside: its timeout then runs no longer than in input order.
 //! In a sequential schedule, every posting is a barrier.
 //!
 //! A posting that fails, or is withheld, withholds all later postings that depend on it. Failures are
@@ -23,7 +26,8 @@
 //! these rules allow. Among the debits of an account that have been applied, take the last in input
 //! order: all credits before it have been applied, and no debit after it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry as MapEntry;
@@ -63,6 +67,11 @@ struct Entry {
 }
 
 impl Entry {
+    fn is_end_of_hold(&self) -> bool {
+        use Operation::{Expire, Post, PostExchange, Void};
+        matches!(self.operation, Post { .. } | PostExchange { .. } | Void { .. } | Expire { .. })
+    }
+
     /// Calls `visit` with each access and its account, which is 0 for `Open` and `Barrier`, and for `Hold`
     /// a hash of the hold. A collision only adds a dependency.
     fn visit_claims(&self, mut visit: impl FnMut(Access, u64)) {
@@ -172,7 +181,13 @@ pub struct Schedule {
     /// The last account, by first account, of the entries with `Access::Open`. The ranges are disjoint.
     open_ranges: BTreeMap<u64, u64>,
     /// The tags to evaluate.
-    candidate_tags: VecDeque<u64>,
+    candidate_tags: BinaryHeap<Reverse<u64>>,
+    /// Whether a barrier that the ledger accepts may follow a reservation.
+    expects_barriers: bool,
+    /// The postings that have had to wait for a dependency and have no decision, the ends of holds aside.
+    blocked_tags: BTreeSet<u64>,
+    /// The reservations that wait only for earlier `blocked_tags`.
+    deferred_tags: BTreeSet<u64>,
     next_decision: Option<(u64, Decision)>,
     /// The lowest `(tag, label)` of each claim among the failed postings.
     failed_claims: HashMap<(Access, u64), (u64, u64)>,
@@ -190,12 +205,21 @@ impl Schedule {
         Schedule { is_sequential: true, ..Schedule::default() }
     }
 
+    /// States that the submitter is the operator, whose barriers can delay the end of any hold.
+    pub fn expect_barriers(&mut self) {
+        self.expects_barriers = true;
+    }
+
     /// Appends `posting`. Tags must ascend. `label` names it in the decisions of other postings.
-    pub fn add_posting(&mut self, tag: u64, label: u64, posting: &Posting) {
+    /// Returns the `timeout_ms` of a reservation, unless dependencies are ignored.
+    pub fn add_posting(&mut self, tag: u64, label: u64, posting: &Posting) -> Option<u32> {
         if self.ignores_dependencies {
-            return self.candidate_tags.push_back(tag);
+            self.candidate_tags.push(Reverse(tag));
+            return None;
         }
-        let (operation, _) = Operation::decode(&posting.payload).expect("a posting is valid");
+        // A malformed payload changes nothing, as a cancellation does.
+        let operation = Operation::decode(&posting.payload)
+            .map_or(Operation::Cancel {}, |(operation, _)| operation);
         let is_barrier = match operation {
             _ if self.is_sequential => true,
             Operation::OpenAccounts { first, count, .. }
@@ -209,6 +233,11 @@ impl Schedule {
             | Operation::MoveBalance { .. }
             | Operation::CloseAccount { .. } => true,
             _ => false,
+        };
+        let hold_timeout_ms = match operation {
+            Operation::Reserve { timeout_ms, .. }
+            | Operation::ReserveExchange { timeout_ms, .. } => Some(timeout_ms),
+            _ => None,
         };
         let entry = Entry { label, operation, is_barrier, waiting_tags: Vec::new() };
         let is_independent = self.first_failure.is_none() && self.is_independent(&entry);
@@ -225,7 +254,8 @@ impl Schedule {
         if !is_independent {
             self.index_entries();
         }
-        self.candidate_tags.push_back(tag);
+        self.candidate_tags.push(Reverse(tag));
+        hold_timeout_ms
     }
 
     /// Returns true only if `entry` transfers money and depends on no posting.
@@ -265,7 +295,12 @@ impl Schedule {
     /// returned until `consume_decision` is called.
     pub fn peek_decision(&mut self) -> Option<(u64, Decision)> {
         while self.next_decision.is_none() {
-            let tag = self.candidate_tags.pop_front()?;
+            if let Some(&tag) = self.deferred_tags.first()
+                && !self.has_earlier_blocked_tag(tag)
+            {
+                self.candidate_tags.extend(self.deferred_tags.pop_first().map(Reverse));
+            }
+            let Reverse(tag) = self.candidate_tags.pop()?;
             self.next_decision = self.evaluate_entry(tag);
         }
         self.next_decision
@@ -276,17 +311,30 @@ impl Schedule {
         self.next_decision = None;
     }
 
+    fn has_earlier_blocked_tag(&self, tag: u64) -> bool {
+        self.blocked_tags.first().is_some_and(|&blocked_tag| blocked_tag < tag)
+    }
+
     fn evaluate_entry(&mut self, tag: u64) -> Option<(u64, Decision)> {
         if self.ignores_dependencies || self.is_unindexed(tag) {
             return Some((tag, Decision::Submit));
         }
         let entry = &self.pending.entries[&tag];
+        self.blocked_tags.remove(&tag);
         if let Some(blocker_label) = self.find_failed_blocker(tag, entry) {
             return Some((tag, Decision::Withhold { blocker_label }));
         }
         let Some(blocker_tag) = self.pending.find_latest_blocker(tag, entry) else {
-            return Some((tag, Decision::Submit));
+            let is_deferred = self.has_earlier_blocked_tag(tag)
+                && match entry.operation {
+                    Operation::Reserve { .. } => self.expects_barriers,
+                    Operation::ReserveExchange { .. } => true,
+                    _ => false,
+                };
+            self.deferred_tags.extend(is_deferred.then_some(tag));
+            return (!is_deferred).then_some((tag, Decision::Submit));
         };
+        self.blocked_tags.extend((!entry.is_end_of_hold()).then_some(tag));
         let blocker = self.pending.entries.get_mut(&blocker_tag).expect("each claim has an entry");
         blocker.waiting_tags.push(tag);
         None
@@ -320,7 +368,7 @@ impl Schedule {
             self.pending.remove_entry(tag)
         };
         let mut entry = entry.expect("a posting has one status");
-        self.candidate_tags.extend(std::mem::take(&mut entry.waiting_tags));
+        self.candidate_tags.extend(entry.waiting_tags.drain(..).map(Reverse));
         self.release_claims(&entry);
         if !is_acknowledged {
             self.record_failure(tag, entry);

@@ -74,8 +74,9 @@ pub(crate) fn requires_apostrophe(text: &str, is_id: bool) -> bool {
             .is_some_and(|description| is_id || description != INVISIBLE_TEXT)
 }
 
-/// Returns whether a spreadsheet that splits rows at semicolons finds a formula inside `text`.
+/// Returns whether a spreadsheet that splits rows at semicolons or tabs finds a formula inside `text`. It
+/// takes the cell's quotes for text, so a line feed starts a cell too.
 pub(crate) fn has_inner_formula(text: &str) -> bool {
-    let mut later_cells = text.split(';').skip(1);
-    later_cells.any(|cell| cell.trim_start_matches([' ', '\t', '"']).starts_with(FORMULA_PREFIXES))
+    let mut later_cells = text.split([';', '\t', '\n']).skip(1);
+    later_cells.any(|cell| cell.trim_start_matches([' ', '"']).starts_with(FORMULA_PREFIXES))
 }

@@ -17,27 +17,34 @@ pub struct IdentityFlags {
     /// The cluster file.
     #[arg(long, env = "LANECAST_CLUSTER", value_name = "FILE")]
     cluster: PathBuf,
-    /// The client whose credentials are in clients/NAME beside the cluster file.
-    #[arg(long, env = "LANECAST_CLIENT", value_name = "NAME", default_value = "operator")]
-    client: String,
+    /// The client whose credentials are in clients/NAME beside the cluster file [default: operator].
+    #[arg(long, env = "LANECAST_CLIENT", value_name = "NAME")]
+    client: Option<String>,
     /// A directory with a client's credentials. Overrides --client.
     #[arg(long, value_name = "DIRECTORY")]
     credentials: Option<PathBuf>,
 }
 
 impl IdentityFlags {
+    pub fn is_default_client(&self) -> bool {
+        self.client.is_none() && self.credentials.is_none()
+    }
+
+    pub fn get_cluster_directory(&self) -> ClusterDirectory {
+        ClusterDirectory::from_config_path(&self.cluster)
+    }
+
     pub fn load_files(&self) -> anyhow::Result<(Arc<ClusterConfig>, ClientCredentials)> {
         let config = load_cluster_config(&self.cluster)?;
         let directory = match &self.credentials {
             Some(directory) => directory.clone(),
             None => {
-                validate_name("client", &self.client)?;
-                let directory =
-                    ClusterDirectory::from_config_path(&self.cluster).get_client_path(&self.client);
+                let name = self.client.as_deref().unwrap_or("operator");
+                validate_name("client", name)?;
+                let directory = self.get_cluster_directory().get_client_path(name);
                 ensure!(
                     !matches!(directory.try_exists(), Ok(false)),
-                    "client {:?} has no credentials: {directory:?} does not exist",
-                    self.client
+                    "client {name:?} has no credentials: {directory:?} does not exist"
                 );
                 directory
             }

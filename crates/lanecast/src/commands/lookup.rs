@@ -1,19 +1,20 @@
 //! `lanecast lookup`: reports the status of transaction IDs, without submitting anything. `lanecast cancel`
-//! first submits a cancellation under each.
+//! first submits a cancellation under each that is not ordered.
 
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
-use lanecast_client::{Client, ClientError, Reader};
+use lanecast_client::{CheckedIds, Client, Reader, SimilarIdSearch, list_local_banks};
 use lanecast_ledger::get_result_name;
-use lanecast_postings::{QuotedId, Record, Row, parse_id};
-use lanecast_protocol::{BusinessDate, ClientId, Epoch, ErrorKind, IdStatus};
+use lanecast_postings::{IdRow, InvalidPosting, QuotedId, Record, Row, parse_id};
+use lanecast_protocol::{BusinessDate, ClientId, Epoch, IdStatus};
 
+use super::account_cache::AccountCache;
 use super::client_flags::{ClientFlags, build_runtime};
+use super::id_checks::{IdChecks, RowRefusals, describe_similar_ids};
 use super::posting_input::{Input, InputFlags, RowReceiver};
 use super::row_output::{AnswerPrinter, RowFormat, print_message};
 
@@ -34,7 +35,7 @@ const COLUMNS: &[&str] = &[
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Exits with 1 unless every ID is final, and with 2 if a restore voids printed answers."
+    after_help = "Exits with 1 unless every ID has its result, and with 2 if a restore voids printed answers."
 )]
 pub struct Arguments {
     /// The transaction IDs. Without them and --file, standard input is read.
@@ -49,6 +50,10 @@ pub struct Arguments {
     /// Look up this client's IDs, as the operator or an auditor [default: the caller's].
     #[arg(long, value_name = "CLIENT_ID")]
     owner: Option<u32>,
+    /// Accept an unused ID although it is posted with another date, spelling or client, or its row debits
+    /// another client's account.
+    #[arg(long)]
+    exact_ids: bool,
     #[arg(long, value_enum, default_value_t = RowFormat::Text)]
     format: RowFormat,
     #[command(flatten)]
@@ -57,48 +62,88 @@ pub struct Arguments {
     client: ClientFlags,
 }
 
+impl Arguments {
+    fn build_checks(&self, client_id: ClientId, cancels_ids: bool) -> Option<IdChecks> {
+        if self.exact_ids || self.owner.is_some() {
+            return None;
+        }
+        let (identity, is_typed) = (&self.client.identity, !self.ids.is_empty());
+        let search = match cancels_ids {
+            true => SimilarIdSearch::BEFORE_CANCELLATION,
+            false => SimilarIdSearch {
+                includes_spellings: is_typed,
+                includes_claims: is_typed,
+                ..SimilarIdSearch::default()
+            },
+        };
+        let other_clients =
+            match client_id.may_read_all() && (cancels_ids || identity.is_default_client()) {
+                true => list_local_banks(&identity.get_cluster_directory()),
+                false => Vec::new(),
+            };
+        let accounts = cancels_ids.then(AccountCache::default);
+        Some(IdChecks { client_id, search, other_clients, accounts })
+    }
+
+    /// Returns the IDs on the command line as rows.
+    fn list_rows(&self) -> Vec<Row<IdRow>> {
+        let parse_argument = |(line_number, id): (_, &String)| Row {
+            line_number,
+            content: parse_id(id, None, self.id_date).map(IdRow::from),
+        };
+        (1..).zip(&self.ids).map(parse_argument).collect()
+    }
+}
+
 pub fn run_command(arguments: Arguments, cancels_ids: bool) -> anyhow::Result<ExitCode> {
     build_runtime()?.block_on(print_statuses(arguments, cancels_ids))
 }
 
 async fn print_statuses(arguments: Arguments, cancels_ids: bool) -> anyhow::Result<ExitCode> {
     let (config, credentials) = arguments.client.identity.load_files()?;
-    ensure!(
-        !cancels_ids || arguments.owner.is_none(),
-        "a client cancels only its own IDs; omit --owner"
-    );
-    let client = match cancels_ids {
-        true => Some(
-            Client::connect(config.clone(), &credentials, arguments.client.build_options()).await?,
-        ),
-        false => None,
-    };
+    let (client_id, options) =
+        (credentials.get_identity().client_id, arguments.client.build_options());
+    let mut client = None;
+    if cancels_ids {
+        ensure!(arguments.owner.is_none(), "a client cancels only its own IDs; omit --owner");
+        ensure!(
+            !arguments.client.identity.is_default_client(),
+            "each client has its own IDs, so name the one that has submitted them with --client"
+        );
+        client = Some(Client::connect(config.clone(), &credentials, options.clone()).await?);
+    }
     let mut lookup = Lookup {
         client,
-        reader: Reader::new(config, &credentials, arguments.client.build_options())?,
-        owner: arguments.owner.map_or(credentials.get_identity().client_id, ClientId),
+        reader: Reader::new(config, &credentials, options)?,
+        owner: arguments.owner.map_or(client_id, ClientId),
+        checks: arguments.build_checks(client_id, cancels_ids),
         printer: AnswerPrinter::new(arguments.format, COLUMNS)?,
         progress: ProgressBar::hidden(),
-        is_all_final: true,
+        has_all_results: true,
+        has_unchecked_id: false,
         printed_epoch: None,
     };
-    if arguments.ids.is_empty() {
-        let input = Input::open(arguments.file.as_deref())?;
-        lookup.progress = input.progress.clone();
-        let mut options = arguments.input.build_options(lookup.owner);
-        options.default_id_date = arguments.id_date;
-        lookup.answer_input(input.spawn_id_parser(options, CALL_ROW_COUNT_MAX)).await?;
-    } else {
-        let parse_argument = |(line_number, id): (_, &String)| Row {
-            line_number,
-            content: parse_id(id, None, arguments.id_date),
-        };
-        lookup.answer_rows((1..).zip(&arguments.ids).map(parse_argument).collect()).await?;
-    }
+    let is_answered = match arguments.ids.is_empty() {
+        true => lookup.answer_input(&arguments).await?,
+        false => lookup.answer_arguments(&arguments).await?,
+    };
     lookup.progress.finish_and_clear();
     lookup.printer.writer.flush()?;
-    print_message(&lookup.progress, &lookup.printer.format_summary("IDs"));
-    Ok(if lookup.is_all_final { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let summary = lookup.printer.format_summary("IDs");
+    let suffix = if is_answered { "" } else { "; nothing was cancelled" };
+    print_message(&lookup.progress, &format!("{summary}; client_id={}{suffix}", lookup.owner));
+    Ok(if lookup.has_all_results { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// The IDs of a file or of the command line are checked whole before one is cancelled.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    /// Prints only the invalid rows.
+    Check,
+    /// Cancels the IDs that `Check` has accepted.
+    CancelChecked,
+    /// Checks and answers each batch of rows.
+    Answer,
 }
 
 struct Lookup {
@@ -106,43 +151,98 @@ struct Lookup {
     client: Option<Client>,
     reader: Reader,
     owner: ClientId,
+    checks: Option<IdChecks>,
     printer: AnswerPrinter,
     progress: ProgressBar,
-    is_all_final: bool,
+    has_all_results: bool,
+    /// Whether [`Pass::Check`] had no conclusive answer for an ID.
+    has_unchecked_id: bool,
     /// The epoch of the printed statuses, unless all are `Unavailable`.
     printed_epoch: Option<Epoch>,
 }
 
 impl Lookup {
-    async fn answer_input(&mut self, mut receiver: RowReceiver<Vec<u8>>) -> anyhow::Result<()> {
+    /// Returns the pass that follows [`Pass::Check`], unless that has found an invalid row.
+    fn select_second_pass(&self) -> Option<Pass> {
+        let pass = if self.has_unchecked_id { Pass::Answer } else { Pass::CancelChecked };
+        self.has_all_results.then_some(pass)
+    }
+
+    /// Returns false if an invalid row has prevented all cancellations.
+    async fn answer_arguments(&mut self, arguments: &Arguments) -> anyhow::Result<bool> {
+        let mut pass = Some(Pass::Answer);
+        if self.client.is_some() {
+            let check = self.answer_rows(arguments.list_rows(), Pass::Check);
+            check.await.context("nothing was cancelled")?;
+            pass = self.select_second_pass();
+        }
+        let Some(pass) = pass else { return Ok(false) };
+        self.answer_rows(arguments.list_rows(), pass).await.map(|()| true)
+    }
+
+    /// Returns false if an invalid row has prevented all cancellations.
+    async fn answer_input(&mut self, arguments: &Arguments) -> anyhow::Result<bool> {
+        let input = Input::open(arguments.file.as_deref())?;
+        self.progress = input.progress.clone();
+        let mut options = arguments.input.build_options(self.owner);
+        options.default_id_date = arguments.id_date;
+        options.is_for_cancellation = self.client.is_some();
+        let spawn_parser =
+            |input: Input| input.spawn_id_parser(options.clone(), CALL_ROW_COUNT_MAX);
+        let mut pass = Some(Pass::Answer);
+        if let Some(first_pass) = input.open_first_pass().filter(|_| self.client.is_some()) {
+            let check = self.answer_batches(spawn_parser(first_pass), Pass::Check);
+            check.await.context("nothing was cancelled")?;
+            self.progress.reset();
+            pass = self.select_second_pass();
+        }
+        let Some(pass) = pass else { return Ok(false) };
+        self.answer_batches(spawn_parser(input), pass).await.map(|()| true)
+    }
+
+    async fn answer_batches(
+        &mut self,
+        mut receiver: RowReceiver<IdRow>,
+        pass: Pass,
+    ) -> anyhow::Result<()> {
         let mut items = Vec::new();
         while receiver.recv_many(&mut items, CALL_ROW_COUNT_MAX).await > 0 {
             let error = items.pop_if(|item| item.is_err());
             let read_bytes = items.iter().flatten().next_back().map_or(0, |item| item.read_bytes);
-            self.answer_rows(items.drain(..).flatten().map(|item| item.row).collect()).await?;
+            self.answer_rows(items.drain(..).flatten().map(|item| item.row).collect(), pass)
+                .await?;
             self.progress.set_position(read_bytes);
             error.transpose().context("the rest of the input was not looked up")?;
         }
         Ok(())
     }
 
-    async fn answer_rows(&mut self, rows: Vec<Row<Vec<u8>>>) -> anyhow::Result<()> {
-        let ids: Vec<_> = rows.iter().flat_map(|row| &row.content).collect();
-        let statuses = loop {
-            let outcome = match &self.client {
-                Some(client) => client.cancel_ids(&mut self.reader, &ids).await,
-                None => self.reader.look_up_ids(Some(self.owner), &ids).await,
-            };
-            match outcome {
-                Err(ClientError::Request {
-                    kind: ErrorKind::RateLimited { retry_after_ms },
-                    ..
-                }) => {
-                    tokio::time::sleep(Duration::from_millis(retry_after_ms.into())).await;
-                }
-                result => break result?,
+    async fn fetch_statuses(
+        &mut self,
+        rows: &[&IdRow],
+        pass: Pass,
+    ) -> anyhow::Result<(Vec<IdStatus>, RowRefusals)> {
+        let (reader, ids) = (&mut self.reader, Vec::from_iter(rows.iter().map(|row| &row.id)));
+        let search = self.checks.as_ref().map(|checks| checks.search).unwrap_or_default();
+        let (checked, mut refusals) = match (&mut self.checks, pass) {
+            (Some(checks), Pass::Check | Pass::Answer) => checks.check_rows(reader, rows).await?,
+            _ => {
+                let statuses = reader.look_up_ids_within_rate_limit(Some(self.owner), &ids).await?;
+                (CheckedIds::from(statuses), RowRefusals::new())
             }
         };
+        let Some(client) = self.client.as_ref().filter(|_| pass != Pass::Check) else {
+            return Ok((checked.statuses, refusals));
+        };
+        let (checked, submit_refusals) =
+            client.cancel_checked_ids(reader, &ids, checked, &search).await?;
+        refusals.extend(describe_similar_ids(&checked));
+        refusals.extend(submit_refusals.iter().map(|(&index, cause)| (index, cause.to_string())));
+        Ok((checked.statuses, refusals))
+    }
+
+    /// Fails if `statuses` are of a later epoch than those that have been printed.
+    fn check_epoch(&mut self, statuses: &[IdStatus]) -> anyhow::Result<()> {
         let epoch = self.reader.get_lookup_epoch();
         ensure!(
             self.printed_epoch.is_none() || self.printed_epoch == epoch,
@@ -151,28 +251,43 @@ impl Lookup {
         if statuses.iter().any(|&status| status != IdStatus::Unavailable) {
             self.printed_epoch = epoch;
         }
-        let mut statuses = statuses.into_iter();
-        self.is_all_final &= ids.len() == rows.len();
-        self.progress.suspend(|| {
+        Ok(())
+    }
+
+    async fn answer_rows(&mut self, rows: Vec<Row<IdRow>>, pass: Pass) -> anyhow::Result<()> {
+        let valid_rows = Vec::from_iter(rows.iter().flat_map(|row| &row.content));
+        let (statuses, mut refusals) = self.fetch_statuses(&valid_rows, pass).await?;
+        match pass {
+            Pass::Check => self.has_unchecked_id |= statuses.contains(&IdStatus::Unavailable),
+            Pass::CancelChecked | Pass::Answer => self.check_epoch(&statuses)?,
+        }
+        let mut statuses = statuses.into_iter().enumerate();
+        self.progress.clone().suspend(|| {
             for Row { line_number, content } in rows {
-                match content {
-                    Ok(id) => {
-                        let status = statuses.next().expect("each ID has a status");
-                        self.is_all_final &= matches!(status, IdStatus::Final { .. });
-                        let record = Record::from_lookup(&id, status);
-                        let write_text = |output: &mut _| write_text_line(output, &id, status);
-                        self.printer.print_answer(
-                            line_number,
-                            status.get_name(),
-                            record,
-                            write_text,
-                        )?;
+                let answer = content.and_then(|IdRow { id, .. }| {
+                    let (index, status) = statuses.next().expect("each ID has a status");
+                    let Some(cause) = refusals.remove(&index) else { return Ok((id, status)) };
+                    let message = format!("{}: {cause}", QuotedId(&id));
+                    Err(InvalidPosting { id: Some(id), field: None, message })
+                });
+                match answer {
+                    Ok(_) if pass == Pass::Check => {}
+                    Ok((id, status)) => self.print_status(line_number, &id, status)?,
+                    Err(error) => {
+                        self.has_all_results = false;
+                        self.printer.print_invalid_row(line_number, &error)?;
                     }
-                    Err(error) => self.printer.print_invalid_row(line_number, &error)?,
                 }
             }
             Ok(self.printer.writer.flush()?)
         })
+    }
+
+    fn print_status(&mut self, line_number: u64, id: &[u8], status: IdStatus) -> io::Result<()> {
+        self.has_all_results &= matches!(status, IdStatus::Final { result: Some(_), .. });
+        let (record, name) = (Record::from_lookup(id, status), status.get_name());
+        self.printer
+            .print_answer(line_number, name, record, |output| write_text_line(output, id, status))
     }
 }
 

@@ -1,5 +1,6 @@
 //! One public module per subcommand, and what several of them share.
 
+mod account_cache;
 pub mod accounts;
 mod archive_progress;
 pub mod balance;
@@ -8,6 +9,7 @@ mod client_flags;
 pub mod demo;
 pub mod expire_ids;
 pub mod export;
+mod id_checks;
 pub mod init;
 mod iso_files;
 pub mod link_emulator;

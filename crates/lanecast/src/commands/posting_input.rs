@@ -5,21 +5,24 @@ use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::SystemTime;
 
 use anyhow::Context;
 use indicatif::ProgressBar;
-use lanecast_postings::{Encoding, InputError, ReadOptions, Row, RowReader, escape_message};
+use lanecast_postings::{Encoding, IdRow, InputError, ReadOptions, Row, RowReader, escape_message};
 use lanecast_protocol::ClientId;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use tokio::sync::mpsc;
 
+use super::output_stream::write_stderr_line;
 use super::row_output::{print_message, start_progress_bar};
 
 /// After this time without input, the writer of a stream of IDs may be waiting for their answers.
 const PAUSE_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
+const PAUSE_NOTE: &str = "note: the lines so far may be titles, so none is cancelled before a header, \
+    32 lines or the end of the input; for immediate answers, start with the line transaction_id";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Input")]
@@ -30,6 +33,9 @@ pub struct InputFlags {
     /// Accept CSV IDs and account numbers that look altered by a spreadsheet, such as 1.2E+17.
     #[arg(long)]
     trust_ids: bool,
+    /// Accept a last CSV row without a line break, although its last cell may be truncated.
+    #[arg(long)]
+    trust_last_row: bool,
 }
 
 fn parse_encoding(name: &str) -> Result<&'static Encoding, &'static str> {
@@ -41,6 +47,7 @@ impl InputFlags {
         ReadOptions {
             encoding: self.encoding,
             trusts_ids: self.trust_ids,
+            trusts_last_row: self.trust_last_row,
             client_id: Some(client_id),
             ..ReadOptions::default()
         }
@@ -116,6 +123,7 @@ pub struct Input {
     pub regular_file: Option<StableFile>,
     /// The source of `stream` otherwise.
     pipe: Option<Arc<File>>,
+    prints_notices: bool,
 }
 
 impl Input {
@@ -130,18 +138,31 @@ impl Input {
         if !metadata.is_file() {
             let pipe = Arc::new(file);
             let (stream, progress) = (Box::new(pipe.clone()), ProgressBar::hidden());
-            return Ok(Input { stream, progress, regular_file: None, pipe: Some(pipe) });
+            return Ok(Input {
+                stream,
+                progress,
+                regular_file: None,
+                pipe: Some(pipe),
+                prints_notices: true,
+            });
         }
         let file = StableFile::new(file)?;
         let (stream, progress) = (Box::new(file.clone()), start_progress_bar(metadata.len()));
-        Ok(Input { stream, progress, regular_file: Some(file), pipe: None })
+        Ok(Input { stream, progress, regular_file: Some(file), pipe: None, prints_notices: true })
+    }
+
+    /// Returns the same regular file for a pass that precedes this input's, and prints no notices.
+    pub fn open_first_pass(&self) -> Option<Input> {
+        let file = self.regular_file.clone()?;
+        let (stream, progress) = (Box::new(self.progress.wrap_read(file)), self.progress.clone());
+        Some(Input { stream, progress, regular_file: None, pipe: None, prints_notices: false })
     }
 
     pub fn spawn_id_parser(
         mut self,
         options: ReadOptions,
         queued_row_count_max: usize,
-    ) -> RowReceiver<Vec<u8>> {
+    ) -> RowReceiver<IdRow> {
         let pipe = self.pipe.take();
         let open_reader = |stream, options| match pipe {
             Some(pipe) => open_id_pipe(stream, pipe, options),
@@ -162,10 +183,15 @@ impl Input {
                 let byte_counter = ProgressBar::hidden();
                 let mut reader =
                     open_reader(Box::new(byte_counter.wrap_read(self.stream)), options)?;
-                print_notices(&mut reader, &self.progress);
+                let print_new_notices = |reader: &mut _| {
+                    if self.prints_notices {
+                        print_notices(reader, &self.progress);
+                    }
+                };
+                print_new_notices(&mut reader);
                 loop {
                     let row = reader.read_row();
-                    print_notices(&mut reader, &self.progress);
+                    print_new_notices(&mut reader);
                     let Some(row) = row? else { break };
                     let (read_bytes, is_csv) = (byte_counter.position(), reader.is_csv());
                     let row = InputRow { row, read_bytes, is_csv };
@@ -188,7 +214,7 @@ fn open_id_pipe(
     mut stream: ByteStream,
     pipe: Arc<File>,
     options: ReadOptions,
-) -> OpenResult<Vec<u8>> {
+) -> OpenResult<IdRow> {
     let mut prefix = Vec::new();
     stream.by_ref().take(2).read_to_end(&mut prefix)?;
     // The decoder waits for the 3 bytes of a byte-order mark, and the first line may have only 2.
@@ -198,9 +224,14 @@ fn open_id_pipe(
     {
         prefix.insert(prefix.len() - 1, b'\r');
     }
+    let (is_for_cancellation, note) = (options.is_for_cancellation, Once::new());
     let is_paused = move || {
-        retry_on_intr(|| poll(&mut [PollFd::new(&pipe, PollFlags::IN)], Some(&PAUSE_TIMEOUT)))
-            == Ok(0)
+        let poll_pipe = || poll(&mut [PollFd::new(&pipe, PollFlags::IN)], Some(&PAUSE_TIMEOUT));
+        let is_paused = retry_on_intr(poll_pipe) == Ok(0);
+        if is_paused && is_for_cancellation {
+            note.call_once(|| write_stderr_line(PAUSE_NOTE));
+        }
+        is_paused && !is_for_cancellation
     };
     RowReader::open_id_stream(Box::new(io::Cursor::new(prefix).chain(stream)), options, is_paused)
 }

@@ -111,7 +111,10 @@ async fn commands_and_http_carry_the_date() {
     let submit = format!("submit {input} --sequential");
     let output = run_as_bank(&cluster, &submit, 1).await;
     assert!(
-        output.contains("of 2023-12-31 invalid: not recorded; the transaction ID has a date"),
+        output.contains(
+            "of 2023-12-31 invalid: this attempt had no effect, but an earlier one may be posted; \
+             the transaction ID has a date"
+        ),
         "{output}"
     );
 

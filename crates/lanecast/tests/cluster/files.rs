@@ -107,7 +107,10 @@ async fn row_of_a_rejected_client_names_its_certificate() {
     cluster.run_operation("certificate revoke --client bank-1").await;
     cluster.run_operation("node wait").await;
     let answer = exchange_lines("b,10,11,1").await;
-    assert!(answer.contains("not recorded") && answer.contains("is revoked"), "{answer}");
+    assert!(
+        answer.contains("an earlier one may be posted") && answer.contains("is revoked"),
+        "{answer}"
+    );
 }
 
 async fn check_spreadsheet_file(fixture: &Fixture) {

@@ -200,7 +200,8 @@ fn ids_are_read_from_a_list_or_from_any_file_with_their_field() {
     let json = "{\"transaction_id\":\"a\",\"status\":\"unknown\"}\n{\"transaction_id\":\"b\"}";
     for input in ["a\r\n\r\n b", "Transaction ID\na\nb\n", CLEAN, json] {
         let mut reader = RowReader::open_ids(input.as_bytes(), ReadOptions::default()).unwrap();
-        let ids = std::iter::from_fn(|| reader.read_row().unwrap()).map(|row| row.content.unwrap());
+        let ids =
+            std::iter::from_fn(|| reader.read_row().unwrap()).map(|row| row.content.unwrap().id);
         assert_eq!(ids.collect::<Vec<_>>(), [b"a", b"b"], "{input:?}");
     }
     assert!(RowReader::open_ids(&b"id;amount\na;5\n"[..], ReadOptions::default()).is_err());
@@ -291,7 +292,8 @@ fn a_header_after_a_pause_still_sets_the_format() {
     for rest in ["b\n", "memo;transaction_id\nx;b\n", "{\"transaction_id\":\"b\"}\n"] {
         let input = std::io::Read::chain(&b"first\r\n"[..], rest.as_bytes());
         let mut reader = RowReader::open_id_stream(input, ReadOptions::default(), || true).unwrap();
-        let ids = std::iter::from_fn(|| reader.read_row().unwrap()).map(|row| row.content.unwrap());
+        let ids =
+            std::iter::from_fn(|| reader.read_row().unwrap()).map(|row| row.content.unwrap().id);
         assert_eq!(ids.collect::<Vec<_>>(), [&b"first"[..], b"b"], "rest={rest:?}");
     }
 }
@@ -305,5 +307,5 @@ fn a_pause_after_every_id_keeps_the_list_format() {
         });
     let mut reader = RowReader::open_id_stream(input, ReadOptions::default(), || true).unwrap();
     let rows = std::iter::from_fn(|| reader.read_row().unwrap());
-    assert_eq!(Vec::from_iter(rows.map(|row| row.content.unwrap())), ids);
+    assert_eq!(Vec::from_iter(rows.map(|row| row.content.unwrap().id)), ids);
 }

@@ -1,5 +1,6 @@
 mod csv_input;
 mod encodings;
+mod id_input;
 mod json_input;
 mod output;
 mod schedule;

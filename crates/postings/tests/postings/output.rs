@@ -1,4 +1,6 @@
-use lanecast_postings::{CsvWriter, IntegerStyle, Record, TRANSACTION_COLUMNS, parse_json_posting};
+use lanecast_postings::{
+    CsvWriter, IntegerStyle, Record, TRANSACTION_COLUMNS, parse_json_posting, write_json_line,
+};
 use lanecast_protocol::{ClientId, Position, ResultCode, Transaction};
 use serde_json::{Value, json};
 
@@ -26,7 +28,6 @@ fn user_text_stays_text_in_csv_and_is_read_back_unchanged() {
         "+1",
         "-x",
         "@SUM(A1)",
-        "\t=1",
         " a",
         "a ",
         "'a",
@@ -43,7 +44,8 @@ fn user_text_stays_text_in_csv_and_is_read_back_unchanged() {
         "#N/A",
     ];
     let unchanged = ["pay-1", "1001", "may", "123e4567-e89b-12d3", "a,\"b\"; d", "0xff", "é"];
-    let binary: [&[u8]; 5] = ["a\n\u{feff}".as_bytes(), b"\xff", b"\x1b[2J", b"\r=1", b"a;=1"];
+    let binary: [&[u8]; 6] =
+        ["a\n\u{feff}".as_bytes(), b"\xff", b"\x1b[2J", b"\r=1", b"a;=1", b"\t=1"];
     let cases = (prefixed.map(|text| (text.as_bytes(), format!("'{text}"))).into_iter())
         .chain(unchanged.map(|text| (text.as_bytes(), text.to_owned())))
         .chain(binary.map(|bytes| (bytes, format!("0x{}", hex::encode(bytes)))));
@@ -185,4 +187,53 @@ fn date_of_an_id_has_its_own_field_and_is_read_back() {
     for date in [r#""2026-02-29""#, r#""31/03/2026""#, r#""26-03-31""#, r#""""#, "20260331"] {
         assert_eq!(parse_date(date), Err(Some("transaction_id_date")), "date={date}");
     }
+}
+
+#[test]
+fn a_formula_after_a_line_feed_or_tab_is_encoded() {
+    for text in ["rent\n=1+1\nmarch", "rent\t=1+1", "a\n \"@b"] {
+        let posting = build_transfer(text, 5, text);
+        let csv = String::from_utf8(write_csv(&posting)).unwrap();
+        assert!(!csv.contains(['=', '@']), "{csv}");
+        assert_eq!(read_postings(csv, ReadOptions::default()), [posting]);
+    }
+}
+
+#[test]
+fn every_row_of_an_export_is_read_back_but_a_control_record() {
+    let objects = [
+        json!({"operation": "move_balance", "debit": 1, "credit": 2, "amount": 3, "reason": ""}),
+        json!({"operation": "open_accounts", "first": 1, "count": 1, "owner": 1, "overdraft_limit": 0, "currency": "NAN"}),
+    ];
+    let mut expected = Vec::from(objects.map(|mut object| {
+        object["transaction_id"] = "a".into();
+        parse_json_posting(&object.to_string()).unwrap()
+    }));
+    let payloads = [&b""[..], b"\x00\x07", b"\xf0abc"];
+    expected.extend(payloads.map(|payload| Posting { id: b"a".into(), payload: payload.into() }));
+    let control_record = Posting { id: vec![0xff; 65], payload: b"\xf1".into() };
+    let (mut csv, mut json) = (Vec::new(), Vec::new());
+    let mut writer = CsvWriter::new(&mut csv, TRANSACTION_COLUMNS).unwrap();
+    let rows = expected.iter().map(|posting| (posting, ResultCode(1)));
+    for (Posting { id, payload }, result) in rows.chain([(&control_record, ResultCode(u16::MAX))]) {
+        let transaction = Transaction { client_id: ClientId(0), id, payload };
+        let record = Record::from_transaction(Position(0), transaction, result, None);
+        writer.write_record(&record).unwrap();
+        write_json_line(&mut json, &record.into_json(IntegerStyle::Number)).unwrap();
+    }
+    drop(writer);
+    assert_eq!(read_postings(&csv, ReadOptions::default()), expected);
+    let options = ReadOptions { ignores_unknown_fields: true, ..ReadOptions::default() };
+    assert_eq!(read_postings(json, options), expected);
+    let mut reader = RowReader::open_ids(&csv[..], ReadOptions::default()).unwrap();
+    let rows = std::iter::from_fn(|| reader.read_row().unwrap());
+    assert_eq!(Vec::from_iter(rows.map(|row| row.content.unwrap().id)), [b"a"; 5]);
+}
+
+#[test]
+fn an_ignored_currency_column_is_ignored_in_a_reservation_too() {
+    let input = "transaction_id,operation,debit,credit,amount,hold,timeout_ms,currency\na,reserve,1,2,5,1,9,EUR\n";
+    assert_invalid(&read_rows(input)[0], 2, "unknown field `currency` in reserve");
+    let options = ReadOptions { ignores_unknown_fields: true, ..ReadOptions::default() };
+    assert_eq!(read_postings(input, options).len(), 1);
 }

@@ -228,7 +228,9 @@ fn a_repeated_input_posts_completely_in_every_scheduled_order() {
         let mut unposted = Vec::from_iter(&postings);
         for failure_probability in [0.02, 0.02, 0.0] {
             let mut schedule = Schedule::new(false);
-            (0..).zip(&unposted).for_each(|(tag, posting)| schedule.add_posting(tag, tag, posting));
+            for (tag, posting) in (0..).zip(&unposted) {
+                schedule.add_posting(tag, tag, posting);
+            }
             let mut rows = Vec::from_iter(unposted.into_iter().map(Some));
             let mut in_flight = Vec::new();
             for _ in 0..rows.len() {
@@ -245,5 +247,73 @@ fn a_repeated_input_posts_completely_in_every_scheduled_order() {
             unposted = rows.into_iter().flatten().collect();
         }
         assert!(unposted.is_empty(), "seed={seed}");
+    }
+}
+
+fn build_schedule(operations: &[Operation]) -> Schedule {
+    let mut schedule = Schedule::new(false);
+    for (tag, operation) in (0..).zip(operations) {
+        schedule.add_posting(tag, tag, &build_posting(tag, operation));
+    }
+    schedule
+}
+
+/// Acknowledges each posting before it takes the next decision, as a tight rate limit does.
+fn list_submission_order(mut schedule: Schedule) -> Vec<u64> {
+    let submit_next = || {
+        let (tag, _) = schedule.peek_decision()?;
+        schedule.consume_decision();
+        schedule.record_status(tag, true);
+        Some(tag)
+    };
+    std::iter::from_fn(submit_next).collect()
+}
+
+#[test]
+fn the_post_of_a_hold_precedes_later_reservations() {
+    let (credit, amount, hold) = (AccountId(9), 1, HoldId(1));
+    let accounts = [1, 2, 3].map(AccountId);
+    let legs = accounts.map(|credit| Leg { debit: AccountId(0), credit, amount }).into();
+    let mut operations = vec![Operation::MultiTransfer { legs }];
+    for debit in accounts {
+        operations.push(Operation::Reserve { debit, credit, amount, hold, timeout_ms: 1 });
+        operations.push(Operation::Post { debit, credit, amount, hold });
+    }
+    assert_eq!(list_submission_order(build_schedule(&operations)), Vec::from_iter(0..7));
+}
+
+#[test]
+fn a_reservation_does_not_overtake_a_chain_that_can_delay_its_end() {
+    let (debit, credit, amount, hold) = (AccountId(8), AccountId(9), 1, HoldId(1));
+    let (timeout_ms, counter_account, counter_amount) = (1, debit, 1);
+    let reservation = Operation::Reserve { debit, credit, amount, hold, timeout_ms };
+    let exchange = Operation::ReserveExchange {
+        debit,
+        credit,
+        amount,
+        hold,
+        timeout_ms,
+        counter_account,
+        counter_amount,
+    };
+    for (last, expects_barriers, expected) in [
+        (&reservation, false, [&[0, 3][..], &[1], &[2]]),
+        (&reservation, true, [&[0], &[1], &[2, 3]]),
+        (&exchange, false, [&[0], &[1], &[2, 3]]),
+    ] {
+        let chain = [0, 1, 2].map(|account| Operation::Transfer {
+            debit: AccountId(account),
+            credit: AccountId(account + 1),
+            amount,
+        });
+        let mut schedule = build_schedule(&[&chain[..], std::slice::from_ref(last)].concat());
+        if expects_barriers {
+            schedule.expect_barriers();
+        }
+        for expected_tags in expected {
+            let tags = Vec::from_iter(take_decisions(&mut schedule).iter().map(|&(tag, _)| tag));
+            assert_eq!(tags, expected_tags, "{last:?}");
+            tags.into_iter().for_each(|tag| schedule.record_status(tag, true));
+        }
     }
 }

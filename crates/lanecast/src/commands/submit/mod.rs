@@ -1,6 +1,8 @@
 //! `lanecast submit`: submits the rows of a file together, and prints their outcomes in input order.
 
+mod currency_check;
 mod file_check;
+mod hold_pacing;
 mod pacs008;
 mod submission;
 
@@ -10,9 +12,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use lanecast_client::open_pipeline;
+use lanecast_client::{Reader, open_pipeline};
 use lanecast_postings::{MajorUnits, ReadOptions, RowReader};
+use lanecast_protocol::ClientId;
 
+use self::currency_check::CurrencyCheck;
 use self::file_check::{FileCheck, is_valid_in_parts};
 use self::submission::Submission;
 use super::client_flags::{ClientFlags, build_runtime};
@@ -94,12 +98,12 @@ pub struct Arguments {
     #[arg(long, value_name = "CHARACTER", requires = "decimal_places",
         value_parser = PossibleValuesParser::new([".", ","]).try_map(|text| text.parse::<char>()))]
     decimal_separator: Option<char>,
+    /// Apply --decimal-places also to a currency to which ISO 4217 gives another number.
+    #[arg(long, requires = "decimal_places")]
+    trust_decimal_places: bool,
     /// Ignore all CSV columns and JSON fields that are not part of a posting.
     #[arg(long)]
     ignore_unknown_fields: bool,
-    /// Accept a last CSV row without a line break, although its last cell may be truncated.
-    #[arg(long)]
-    trust_last_row: bool,
     #[command(flatten)]
     client: ClientFlags,
 }
@@ -133,7 +137,6 @@ async fn submit_input(arguments: Arguments) -> anyhow::Result<ExitCode> {
         ignores_unknown_fields: arguments.ignore_unknown_fields,
         major_units: (arguments.decimal_places)
             .map(|decimal_places| MajorUnits { decimal_places, decimal_separator }),
-        trusts_last_row: arguments.trust_last_row,
         ..arguments.input.build_options(credentials.get_identity().client_id)
     };
     let progress = input.progress.clone();
@@ -154,12 +157,32 @@ async fn submit_input(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let options = arguments.client.build_options();
     let deadline = options.deadline;
-    let (submitter, events) = open_pipeline(config, &credentials, options)?;
+    let (submitter, events) = open_pipeline(config.clone(), &credentials, options.clone())?;
     submitter.connect_within(deadline.min(CONNECT_TIMEOUT_MAX)).await?;
 
     let is_regular_file = input.regular_file.is_some();
+    let spawn_parser = |input: Input| {
+        input.spawn_parser(RowReader::open_postings, read_options.clone(), QUEUED_ROW_COUNT_MAX)
+    };
+    let rows = match arguments.decimal_places.filter(|_| !arguments.trust_decimal_places) {
+        None => spawn_parser(input),
+        Some(decimal_places) => {
+            let reader = Reader::new(config, &credentials, options)?;
+            let retries_timeouts = !is_regular_file && arguments.client.timeout.is_none();
+            let mut check = CurrencyCheck::new(reader, decimal_places, retries_timeouts);
+            if let Some(first_pass) = input.open_first_pass().filter(|_| !arguments.no_precheck) {
+                let report = check.report_rows(spawn_parser(first_pass), format, &progress).await;
+                if let Some(exit_code) = report.context("nothing was submitted")? {
+                    return Ok(exit_code);
+                }
+            }
+            check.spawn_filter(spawn_parser(input))
+        }
+    };
     let mut submission = Submission::new(submitter, deadline, is_regular_file, &arguments)?;
-    let rows = input.spawn_parser(RowReader::open_postings, read_options, QUEUED_ROW_COUNT_MAX);
+    if credentials.get_identity().client_id == ClientId::OPERATOR {
+        submission.expect_barriers();
+    }
     let outcome = submission.submit_rows(rows, events, &progress).await;
     progress.finish_and_clear();
     print_message(&progress, &submission.format_summary());

@@ -17,6 +17,7 @@ use lanecast_postings::{Decision, Posting, QuotedId, Record, Schedule, Value, es
 use lanecast_protocol::{Refusal, ResultCode, SubmitStatus};
 use tokio::time::{Instant, sleep_until};
 
+use super::hold_pacing::HoldPacing;
 use super::{Arguments, COLUMNS, QUEUED_ROW_COUNT_MAX};
 use crate::commands::posting_input::{InputRow, RowReceiver};
 use crate::commands::row_output::{AnswerPrinter, RowFormat, print_message};
@@ -27,6 +28,8 @@ const WINDOW_ROW_COUNT_MAX: usize = 1 << 17;
 const WAITING_BYTES_MAX: usize = 32 << 20;
 /// The writer of a pipe is told why it waits once no call has had an answer for this long.
 const WAIT_NOTE_DELAY: Duration = Duration::from_secs(5);
+/// A refusal concerns one call, and the same row may have been submitted before.
+const REFUSAL_SCOPE: &str = "this attempt had no effect, but an earlier one may be posted";
 
 /// The reason why a valid row was not submitted.
 #[derive(Clone, Copy)]
@@ -58,6 +61,8 @@ struct WindowRow {
     outcome: Outcome,
     withholding: Option<SkipReason>,
     is_finished: bool,
+    /// Present for a scheduled reservation.
+    hold_timeout_ms: Option<u32>,
 }
 
 impl WindowRow {
@@ -69,6 +74,7 @@ impl WindowRow {
 pub struct Submission {
     submitter: Submitter,
     schedule: Schedule,
+    pacing: HoldPacing,
     is_sequential: bool,
     is_regular_file: bool,
     /// Whether a stall ends the command after `deadline`. A pipe otherwise waits without a limit.
@@ -121,6 +127,7 @@ impl Submission {
                 true => Schedule::new_sequential(),
                 false => Schedule::new(arguments.unordered),
             },
+            pacing: HoldPacing::default(),
             is_sequential: arguments.sequential,
             is_regular_file,
             has_timeout: is_regular_file || arguments.client.timeout.is_some(),
@@ -143,6 +150,11 @@ impl Submission {
             missing_result_count: 0,
             has_all_results: true,
         })
+    }
+
+    /// See [`Schedule::expect_barriers`].
+    pub fn expect_barriers(&mut self) {
+        self.schedule.expect_barriers();
     }
 
     /// Returns an error of the input only after all rows before it have their answers.
@@ -218,11 +230,13 @@ impl Submission {
 
     fn add_row(&mut self, mut input: InputRow<Posting>) {
         let (line_number, mut is_finished) = (input.row.line_number, true);
+        let mut hold_timeout_ms = None;
         match &mut input.row.content {
             Ok(posting) if self.withholding.is_some() => posting.payload = Vec::new(),
             Ok(posting) => {
                 let tag = self.first_tag + self.window_rows.len() as u64;
-                self.schedule.add_posting(tag, line_number, posting);
+                hold_timeout_ms = self.schedule.add_posting(tag, line_number, posting);
+                hold_timeout_ms.inspect(|&timeout_ms| self.pacing.add_reservation(timeout_ms));
                 self.waiting_bytes += posting.payload.len();
                 is_finished = false;
             }
@@ -233,7 +247,13 @@ impl Submission {
         }
         let outcome = Outcome { status: SubmitStatus::Refused(Refusal::Unavailable), result: None };
         let withholding = self.withholding;
-        self.window_rows.push_back(WindowRow { input, outcome, withholding, is_finished });
+        self.window_rows.push_back(WindowRow {
+            input,
+            outcome,
+            withholding,
+            is_finished,
+            hold_timeout_ms,
+        });
     }
 
     fn is_cluster_restored(&self) -> bool {
@@ -276,9 +296,11 @@ impl Submission {
         &mut self.window_rows[(tag - self.first_tag) as usize]
     }
 
-    /// Returns false if the pipeline is full or has no credit.
+    /// Returns false if the pipeline is full, has no credit, or must stay short for a hold.
     fn submit_row(&mut self, tag: u64) -> Result<bool, TrySubmitError> {
-        if self.call_count > 0 && !self.submitter.has_credit() {
+        if self.call_count > 0
+            && !(self.submitter.has_credit() && self.pacing.allows_call(Instant::now))
+        {
             return Ok(false);
         }
         let posting = self.window_rows[(tag - self.first_tag) as usize].get_posting();
@@ -290,6 +312,7 @@ impl Submission {
             self.schedule_wait_note(Instant::now());
         }
         self.call_count += 1;
+        self.pacing.record_call();
         Ok(true)
     }
 
@@ -299,6 +322,9 @@ impl Submission {
         let status = row.outcome.status;
         (row.is_finished, row.get_posting().payload) = (true, Vec::new());
         self.retried_tags.remove(&tag);
+        if let Some(timeout_ms) = row.hold_timeout_ms {
+            self.pacing.finish_reservation(Instant::now(), timeout_ms);
+        }
         if !status.is_acknowledged() {
             // A program that streams JSON Lines cannot undo a final refusal by repeating the row.
             let is_json_stream = !self.is_regular_file && !row.input.is_csv;
@@ -345,6 +371,7 @@ impl Submission {
         let row = &mut self.window_rows[(tag - self.first_tag) as usize];
         let is_timed_out = match event {
             Event::Status { status, .. } => {
+                self.pacing.record_status(now, status.is_acknowledged());
                 let previous = row.outcome.status;
                 // A refusal does not undo the `unknown` of an earlier call.
                 let remains_unknown =
@@ -427,7 +454,12 @@ impl Submission {
         record.0.extend(message.as_deref().map(|message| ("error", Value::Text(message.into()))));
         self.printer.print_answer(line_number, status.get_name(), record, |output| match &message {
             Some(message) => {
-                writeln!(output, "{} {}: not recorded; {message}", QuotedId(id), status.get_name())
+                writeln!(
+                    output,
+                    "{} {}: {REFUSAL_SCOPE}; {message}",
+                    QuotedId(id),
+                    status.get_name()
+                )
             }
             None => write_text_line(output, id, row.outcome),
         })
@@ -468,9 +500,13 @@ fn write_text_line(output: &mut impl Write, id: &[u8], outcome: Outcome) -> io::
             writeln!(output, " at position {position}: {result}")
         }
         SubmitStatus::Conflict(position) => {
-            writeln!(output, ": this ID is at position {position} with a different payload")
+            writeln!(
+                output,
+                ": this ID is at position {position} with a different payload, which may be the \
+                 same payment; compare with `lanecast export --from {position} --to {position}`"
+            )
         }
-        SubmitStatus::Refused(refusal) => writeln!(output, ": not recorded; {refusal}"),
+        SubmitStatus::Refused(refusal) => writeln!(output, ": {REFUSAL_SCOPE}; {refusal}"),
         SubmitStatus::Unknown => {
             writeln!(output, ": possibly recorded; submit the same line again")
         }
