@@ -26,6 +26,7 @@ class Ledger:
         self.entries_by_account: dict[int, list[Entry]] = defaultdict(list)
         # The key is the debit and the hold's number.
         self.open_holds: dict[tuple[int, int], Hold] = {}
+        self._ended_holds: set[tuple[int, int]] = set()
         self._all_holds: set[tuple[int, int, int]] = set()
         self._reserved: dict[int, int] = defaultdict(int)
         self._control_record_count = 0
@@ -160,6 +161,8 @@ class Ledger:
             return rejection
         if (debit, number) in self.open_holds:
             return "hold_exists"
+        if (debit, number) in self._ended_holds:
+            return "hold_number_used"
         if self._is_overdrawn(debit, self._balances[debit] - amount):
             return "overdraft_limit_exceeded"
         expiry_ms = (row.time_ms or 0) + operation["timeout_ms"]
@@ -185,9 +188,12 @@ class Ledger:
             return "hold_expired"
         if amount > hold.amount:
             return "amount_exceeds_hold"
+        if name == "post" and amount < hold.amount and not is_payee:
+            return "payee_required"
         if is_in_time and (name == "expire" or (name == "void" and not (is_payee or is_operator))):
             return "hold_not_expired"
         del self.open_holds[debit, number]
+        self._ended_holds.add((debit, number))
         self._reserved[debit] -= hold.amount
         kind = {"post": "hold_posted", "void": "voided", "expire": "expired"}[name]
         self._post_entry(row, kind, debit, -amount, credit, number)

@@ -151,10 +151,12 @@ class PostingGenerator:
                 name = "expire"
             operation = {key: reservation[key] for key in ("debit", "credit", "hold")}
             if name == "post":
-                operation["amount"] = rng.randint(0, reservation["amount"] * 11 // 10)
+                amount = reservation["amount"]
+                operation["amount"] = rng.choice((amount, rng.randint(0, amount * 11 // 10)))
             return operation | {"operation": name}
-        # The few numbers make some holds collide.
-        reservation = self._generate_leg(rng, client_id) | {"hold": rng.randrange(50)}
+        # The few low numbers make some holds collide with open and ended ones.
+        number = rng.randrange(rng.choice((25, 10**6)))
+        reservation = self._generate_leg(rng, client_id) | {"hold": number}
         payee_index = (reservation["credit"] - self._first_account) // ACCOUNTS_PER_OWNER
         for owner_id in {client_id, self.owner_ids[payee_index]}:
             self._reservations_by_client.setdefault(owner_id, []).append(reservation)

@@ -122,6 +122,7 @@ pub fn apply_transaction(ledger: &mut Ledger, transaction: Transaction<'_>) -> R
 /// boundaries, IDs and memos do not matter, and the final state survives a snapshot. That holds under each rule version.
 pub fn check_payloads(input: &[u8]) -> bool {
     check_payloads_under_version(input, RuleVersion::FIRST);
+    check_payloads_under_version(input, RuleVersion(2));
     check_payloads_under_version(input, RuleVersion::NEW_LEDGER)
 }
 

@@ -21,11 +21,19 @@ pub(crate) struct Hold {
     pub counter: Option<(AccountId, u64)>,
 }
 
+/// The number of a hold of an exchange, and the account and amount that its payer gives and receives.
+type ExchangeTerms = (HoldId, [(AccountId, u64); 2]);
+
 impl Hold {
     pub fn to_words(self) -> [u64; HOLD_WORD_COUNT] {
         let Hold { id, leg: Leg { debit, credit, amount }, expiry_ms, counter } = self;
         let (counter_account, counter_amount) = counter.unwrap_or_default();
         [debit.0, id.0, credit.0, amount, expiry_ms, counter_account.0, counter_amount]
+    }
+
+    /// Returns `None` unless it is of an exchange.
+    fn get_terms(self) -> Option<ExchangeTerms> {
+        Some((self.id, [(self.leg.credit, self.leg.amount), self.counter?]))
     }
 
     pub fn from_words(words: &[u64; HOLD_WORD_COUNT]) -> Hold {
@@ -41,6 +49,8 @@ pub(crate) struct HoldTable {
     pub records: RecordMap<HOLD_WORD_COUNT>,
     /// The number of holds by the owner of their debit account.
     payer_counts: HashMap<ClientId, usize>,
+    /// The number of holds with each of these terms.
+    exchange_counts: HashMap<ExchangeTerms, usize>,
     /// For each shard, a lower bound of its holds' `expiry_ms`. Most holds are posted in time, so a
     /// bound that only a search raises costs less than an ordered index.
     expiry_bounds: Vec<u64>,
@@ -50,6 +60,13 @@ impl HoldTable {
     #[inline]
     pub fn find_hold(&self, debit: AccountId, id: HoldId) -> Option<Hold> {
         self.records.find_record([debit.0, id.0]).map(Hold::from_words)
+    }
+
+    /// Returns whether an open hold is the other half of the exchange of `hold`.
+    pub fn has_counterpart(&self, hold: Hold) -> bool {
+        hold.get_terms().is_some_and(|(id, [given, received])| {
+            self.exchange_counts.contains_key(&(id, [received, given]))
+        })
     }
 
     /// Returns whether the limits allow another hold of `payer`.
@@ -62,6 +79,9 @@ impl HoldTable {
     pub fn insert_hold(&mut self, payer: ClientId, hold: Hold) {
         self.records.insert_record(hold.to_words());
         *self.payer_counts.entry(payer).or_default() += 1;
+        if let Some(terms) = hold.get_terms() {
+            *self.exchange_counts.entry(terms).or_default() += 1;
+        }
         self.expiry_bounds.resize(SHARD_COUNT, u64::MAX);
         let bound = &mut self.expiry_bounds[compute_shard_index([hold.leg.debit.0, hold.id.0])];
         *bound = hold.expiry_ms.min(*bound);
@@ -70,6 +90,10 @@ impl HoldTable {
     pub fn remove_hold(&mut self, payer: ClientId, hold: Hold) {
         self.records.remove_record([hold.leg.debit.0, hold.id.0]).expect("the hold is open");
         *self.payer_counts.get_mut(&payer).expect("the payer has a hold") -= 1;
+        if let Some(terms) = hold.get_terms() {
+            let entry = self.exchange_counts.entry(terms);
+            entry.and_replace_entry_with(|_, count| (count > 1).then(|| count - 1));
+        }
     }
 
     /// Returns a limited number of the holds that have expired at `time_ms`. `seed` selects the first shard.

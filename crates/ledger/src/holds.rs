@@ -3,14 +3,17 @@
 //! Invariants:
 //! - an account's reserved amount is the sum of the open holds that debit it, and at most `AMOUNT_MAX`;
 //! - a hold ends only by a posted transaction that names it, which both banks read;
-//! - from its expiry time on, a hold is never posted, although it stays open until it is released.
+//! - from its expiry time on, a hold is never posted, although it stays open until it is released;
+//! - from rule version 3 on, its payer cannot end it before that time except by paying all of it, and no open
+//!   hold has a number that `ended_holds` has.
 
 use lanecast_protocol::ClientId;
 
 use crate::account_index::AccountHandle;
+use crate::ended_holds::HoldEnd;
 use crate::hold_table::Hold;
 use crate::rejection::{require_amount, require_condition};
-use crate::state::LedgerState;
+use crate::state::{Environment, LedgerState};
 use crate::{AMOUNT_MAX, AccountId, HoldId, Leg, Rejection};
 
 #[derive(Clone, Copy)]
@@ -36,7 +39,7 @@ impl LedgerState {
         client_id: ClientId,
         Reservation { id, leg, timeout_ms, counter }: Reservation,
         handles: [Option<AccountHandle>; 2],
-        time_ms: u64,
+        environment: Environment,
     ) -> Result<(), Rejection> {
         require_condition(timeout_ms > 0, Rejection::InvalidTimeout)?;
         if let Some((account, amount)) = counter {
@@ -47,10 +50,11 @@ impl LedgerState {
         let [debit, credit] = Self::check_leg(client_id, leg, handles)?;
         self.check_controls(debit, credit)?;
         require_condition(self.holds.find_hold(leg.debit, id).is_none(), Rejection::HoldExists)?;
+        require_condition(!self.ended_holds.has_number(leg.debit, id), Rejection::HoldNumberUsed)?;
         require_condition(self.holds.has_capacity(client_id), Rejection::TooManyHolds)?;
         let overdraft_limit = self.accounts.get_account(debit).get_overdraft_limit();
         self.check_funds(debit, leg.amount, overdraft_limit)?;
-        let expiry_ms = time_ms + u64::from(timeout_ms);
+        let expiry_ms = environment.get_time_ms() + u64::from(timeout_ms);
         self.open_hold(debit, Hold { id, leg, expiry_ms, counter })
     }
 
@@ -65,7 +69,15 @@ impl LedgerState {
     }
 
     #[inline(always)]
-    fn close_hold(&mut self, OpenHold { hold, debit, .. }: OpenHold) {
+    fn close_hold(
+        &mut self,
+        OpenHold { hold, debit, .. }: OpenHold,
+        end: HoldEnd,
+        environment: Environment,
+    ) {
+        if environment.has_binding_holds() {
+            self.ended_holds.insert_number(end, debit.id, hold.id, environment.get_time_ms());
+        }
         self.holds.remove_hold(debit.owner, hold);
         self.accounts.set_reserved(debit, self.accounts.get_reserved(debit) - hold.leg.amount);
         self.update_flag(debit);
@@ -90,13 +102,13 @@ impl LedgerState {
         id: HoldId,
         leg: Leg,
         handles: [Option<AccountHandle>; 2],
-        time_ms: u64,
+        environment: Environment,
     ) -> Result<OpenHold, Rejection> {
         require_amount(leg.amount)?;
         let open = (self.find_open_hold(id, handles))
             .filter(|open| [open.debit.owner, open.credit.owner].contains(&client_id))
             .ok_or(Rejection::HoldNotFound)?;
-        require_condition(time_ms < open.hold.expiry_ms, Rejection::HoldExpired)?;
+        require_condition(environment.get_time_ms() < open.hold.expiry_ms, Rejection::HoldExpired)?;
         Ok(open)
     }
 
@@ -107,14 +119,17 @@ impl LedgerState {
         id: HoldId,
         leg: Leg,
         handles: [Option<AccountHandle>; 2],
-        time_ms: u64,
+        environment: Environment,
     ) -> Result<(), Rejection> {
-        let open = self.find_postable_hold(client_id, id, leg, handles, time_ms)?;
+        let open = self.find_postable_hold(client_id, id, leg, handles, environment)?;
         require_condition(open.hold.counter.is_none(), Rejection::ExchangeMismatch)?;
         require_condition(leg.amount <= open.hold.leg.amount, Rejection::AmountExceedsHold)?;
+        let may_release_rest = client_id == open.credit.owner || !environment.has_binding_holds();
+        let is_whole = leg.amount == open.hold.leg.amount;
+        require_condition(is_whole || may_release_rest, Rejection::PayeeRequired)?;
         self.check_controls(open.debit, open.credit)?;
         self.move_amount(open.debit, open.credit, leg.amount)?;
-        self.close_hold(open);
+        self.close_hold(open, HoldEnd::Settled, environment);
         Ok(())
     }
 
@@ -123,10 +138,11 @@ impl LedgerState {
         client_id: ClientId,
         id: HoldId,
         legs: [Leg; 2],
-        time_ms: u64,
+        environment: Environment,
     ) -> Result<(), Rejection> {
-        let find_hold =
-            |leg| self.find_postable_hold(client_id, id, leg, self.find_leg_accounts(leg), time_ms);
+        let find_hold = |leg| {
+            self.find_postable_hold(client_id, id, leg, self.find_leg_accounts(leg), environment)
+        };
         let (first, second) = (find_hold(legs[0])?, find_hold(legs[1])?);
         let has_terms = |open: OpenHold, own: Leg, other: Leg| {
             open.hold.leg == own && open.hold.counter == Some((other.credit, other.amount))
@@ -140,7 +156,9 @@ impl LedgerState {
         self.move_amount(first.debit, first.credit, legs[0].amount)?;
         self.move_amount(second.debit, second.credit, legs[1].amount)
             .inspect_err(|_| self.revert_leg(legs[0]))?;
-        [first, second].into_iter().for_each(|open| self.close_hold(open));
+        for open in [first, second] {
+            self.close_hold(open, HoldEnd::Settled, environment);
+        }
         Ok(())
     }
 
@@ -149,15 +167,25 @@ impl LedgerState {
         client_id: ClientId,
         id: HoldId,
         accounts: [AccountId; 2],
-        time_ms: u64,
+        environment: Environment,
     ) -> Result<(), Rejection> {
         let handles = accounts.map(|account| self.accounts.find_account(account));
         let open = self.find_open_hold(id, handles).ok_or(Rejection::HoldNotFound)?;
-        if ![ClientId::OPERATOR, open.credit.owner].contains(&client_id) {
-            require_condition(client_id == open.debit.owner, Rejection::HoldNotFound)?;
-            require_condition(time_ms >= open.hold.expiry_ms, Rejection::HoldNotExpired)?;
+        let is_payee = client_id == open.credit.owner;
+        if client_id != ClientId::OPERATOR {
+            require_condition(is_payee || client_id == open.debit.owner, Rejection::HoldNotFound)?;
+            // The payee of one half of an exchange is the payer of the other, which could then not be posted.
+            let is_binding = environment.has_binding_holds()
+                && client_id != open.debit.owner
+                && self.holds.has_counterpart(open.hold);
+            let is_expired = environment.get_time_ms() >= open.hold.expiry_ms;
+            require_condition(is_expired || is_payee && !is_binding, Rejection::HoldNotExpired)?;
         }
-        self.close_hold(open);
+        self.close_hold(
+            open,
+            if is_payee { HoldEnd::Settled } else { HoldEnd::Lapsed },
+            environment,
+        );
         Ok(())
     }
 
@@ -165,12 +193,15 @@ impl LedgerState {
         &mut self,
         id: HoldId,
         accounts: [AccountId; 2],
-        time_ms: u64,
+        environment: Environment,
     ) -> Result<(), Rejection> {
         let handles = accounts.map(|account| self.accounts.find_account(account));
         let open = self.find_open_hold(id, handles).ok_or(Rejection::HoldNotFound)?;
-        require_condition(time_ms >= open.hold.expiry_ms, Rejection::HoldNotExpired)?;
-        self.close_hold(open);
+        require_condition(
+            environment.get_time_ms() >= open.hold.expiry_ms,
+            Rejection::HoldNotExpired,
+        )?;
+        self.close_hold(open, HoldEnd::Lapsed, environment);
         Ok(())
     }
 }

@@ -71,13 +71,13 @@ impl Ledger {
         let Transaction { client_id, payload, .. } = other.transaction;
         if let Some(HoldOperation { resolved, id, timeout_ms }) = other.hold_operation {
             let (leg, [debit, credit]) = (resolved.leg, resolved.get_handles());
-            let (handles, time_ms) = ([Some(debit), Some(credit)], self.environment.get_time_ms());
+            let (handles, environment) = ([Some(debit), Some(credit)], self.environment);
             return match timeout_ms {
                 Some(timeout_ms) => {
                     let reservation = Reservation { id, leg, timeout_ms, counter: None };
-                    self.state.reserve_amount(client_id, reservation, handles, time_ms)
+                    self.state.reserve_amount(client_id, reservation, handles, environment)
                 }
-                None => self.state.post_hold(client_id, id, leg, handles, time_ms),
+                None => self.state.post_hold(client_id, id, leg, handles, environment),
             };
         }
         let (operation, _memo) = Operation::decode_with_buffer(payload, &mut self.leg_buffer)
@@ -161,6 +161,7 @@ impl StateMachine for Ledger {
     fn verify_next_part(&mut self) -> Result<(), String> {
         self.state.holds.records.verify_next_shard()?;
         self.state.controls.records.verify_next_shard()?;
+        self.state.ended_holds.tables.iter_mut().try_for_each(|table| table.verify_next_shard())?;
         let accounts = &mut self.state.accounts;
         let block_count = accounts.get_account_count().div_ceil(ACCOUNTS_PER_VERIFIED_BLOCK);
         (0..block_count.min(VERIFIED_BLOCK_COUNT_MAX))

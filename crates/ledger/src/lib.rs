@@ -33,6 +33,7 @@ mod codec;
 mod control_table;
 mod controls;
 mod currency;
+mod ended_holds;
 mod frozen_rows;
 mod hold_table;
 mod holds;

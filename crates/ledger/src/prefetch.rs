@@ -117,11 +117,15 @@ pub(crate) fn prefetch_hold_operations(state: &LedgerState, others: &mut [OtherT
     for HoldOperation { resolved, id, .. } in others.iter().flat_map(|other| &other.hold_operation)
     {
         prefetch_leg(&state.accounts, resolved, true);
-        state.holds.records.prefetch_shard([resolved.leg.debit.0, id.0]);
+        let key = [resolved.leg.debit.0, id.0];
+        state.holds.records.prefetch_shard(key);
+        state.ended_holds.tables.iter().for_each(|table| table.prefetch_shard(key));
     }
     for HoldOperation { resolved, id, .. } in others.iter().flat_map(|other| &other.hold_operation)
     {
-        state.holds.records.prefetch_record([resolved.leg.debit.0, id.0]);
+        let key = [resolved.leg.debit.0, id.0];
+        state.holds.records.prefetch_record(key);
+        state.ended_holds.tables.iter().for_each(|table| table.prefetch_record(key));
     }
 }
 

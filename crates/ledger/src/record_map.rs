@@ -110,6 +110,34 @@ impl<const N: usize> RecordMap<N> {
         Some(record)
     }
 
+    pub fn count_shard_records(&self, index: usize) -> usize {
+        self.shards.get(index).map_or(0, |shard| shard.records.len())
+    }
+
+    /// Keeps only the `count` records of the shard at `index` with the highest ranks, which must all differ.
+    /// Requires that the shard has more.
+    pub fn retain_highest<R: Ord>(
+        &mut self,
+        index: usize,
+        count: usize,
+        get_rank: impl Fn(&[u64; N]) -> R,
+    ) {
+        let mut records = Vec::from_iter(self.iter_shard(index).copied());
+        let removed_count = records.len() - count;
+        let (removed, ..) = records.select_nth_unstable_by_key(removed_count, get_rank);
+        let hash = removed.iter().map(|record| hash_words(record)).fold(0, u64::wrapping_add);
+        // Removals would leave markers in the table, which make it grow.
+        let shard = Arc::make_mut(&mut self.shards[index]);
+        let hash_key = |record: &[u64; N]| self.hasher.hash_one(get_key(record));
+        shard.records.clear();
+        for record in &records[removed_count..] {
+            shard.records.insert_unique(hash_key(record), *record, hash_key);
+        }
+        shard.checksum = shard.checksum.wrapping_sub(hash);
+        self.checksum = self.checksum.wrapping_sub(hash);
+        self.record_count -= removed_count;
+    }
+
     /// The order differs between processes, so it must not affect the state.
     #[expect(clippy::disallowed_methods, reason = "callers sort, sum or only propose")]
     pub fn iter_shard(&self, index: usize) -> impl Iterator<Item = &[u64; N]> {

@@ -76,7 +76,7 @@ define_rejections! {
     HoldNotFound = 23, "hold_not_found";
     /// The commit time has reached the hold's expiry time.
     HoldExpired = 24, "hold_expired";
-    /// The payer's void or an expiry has a commit time before the hold's expiry time.
+    /// The payer's void, a void of an agreed exchange, or an expiry has a commit time before the hold's expiry time.
     HoldNotExpired = 25, "hold_not_expired";
     /// The amount exceeds that of the hold.
     AmountExceedsHold = 26, "amount_exceeds_hold";
@@ -88,6 +88,10 @@ define_rejections! {
     AccountNotEmpty = 29, "account_not_empty";
     /// The operation is a cancellation, so no other will ever have its transaction ID.
     Cancelled = 30, "cancelled";
+    /// An ended hold of the debit account had this ID.
+    HoldNumberUsed = 31, "hold_number_used";
+    /// The payer's post is of less than the hold's amount.
+    PayeeRequired = 32, "payee_required";
 }
 
 impl From<Rejection> for ResultCode {

@@ -2,13 +2,13 @@
 //!
 //! ```text
 //! snapshot = magic: "LCLEDGER", version: u32, first_open_day: u32, account_count: u32, run...,
-//!            [table of holds, table of controls,] digest
+//!            [table of holds, table of controls,] [two tables of ended holds,] digest
 //! run      = first: u64, count: u32, owner: u32, [currency: [u8; 3],]
 //!            (balance: i64, overdraft_limit: u64) * count
 //! table    = record_count: u32, the `u64` words of each record in the order of `RecordMap`
 //! ```
 //!
-//! The parts in brackets are those of version 2, which is written only for a state that needs one of them.
+//! Version 2 adds the parts in brackets but the last, and version 3 that. A state has the lowest version that holds it.
 //! Runs ascend, and each is the longest range of at most 65,536 consecutive IDs with one owner and currency, so
 //! equal states have equal bytes however their accounts were opened. The reader checks the ledger's
 //! invariants and the digest, and consumes no byte after the digest.
@@ -22,13 +22,14 @@ use lanecast_protocol::{ClientId, StateDigest};
 use crate::account_index::AccountRange;
 use crate::account_table::{Account, AccountTable, StoredRange};
 use crate::control_table::{CONTROL_WORD_COUNT, Control};
+use crate::ended_holds::{ENDED_HOLD_WORD_COUNT, HoldEnd};
 use crate::hold_table::{HOLD_WORD_COUNT, Hold};
 use crate::record_map::{RecordMap, SHARD_COUNT, compute_shard_index, get_key};
 use crate::state::LedgerState;
-use crate::{ACCOUNT_COUNT_MAX, AMOUNT_MAX, AccountId, BusinessDate, Currency};
+use crate::{ACCOUNT_COUNT_MAX, AMOUNT_MAX, AccountId, BusinessDate, Currency, HoldId};
 
 const MAGIC: [u8; 8] = *b"LCLEDGER";
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 const RUN_LENGTH_MAX: u32 = 1 << 16;
 /// A part ends with the run that brings it to this many accounts.
 const PART_ACCOUNT_COUNT: usize = 1 << 14;
@@ -96,16 +97,19 @@ pub(crate) struct SnapshotEncoder {
     next_id: AccountId,
     /// Absent in version 1.
     tables: Option<(TableEncoder<HOLD_WORD_COUNT>, TableEncoder<CONTROL_WORD_COUNT>)>,
+    /// Empty before version 3.
+    ended_tables: Vec<TableEncoder<ENDED_HOLD_WORD_COUNT>>,
     digest: StateDigest,
 }
 
 impl SnapshotEncoder {
     pub fn new(state: &LedgerState) -> SnapshotEncoder {
         let row_count = state.accounts.get_account_count();
-        let tables = (!state.has_only_first_version_data()).then(|| {
+        let version = state.get_data_version();
+        let tables = (version > 1).then(|| {
             (TableEncoder::new(&state.holds.records), TableEncoder::new(&state.controls.records))
         });
-        let version = if tables.is_some() { FORMAT_VERSION } else { 1 };
+        let ended_tables = state.ended_holds.tables.iter().filter(|_| version > 2);
         let fields = [version, state.get_first_open_day(Currency::NONE), row_count as u32];
         let header = [&MAGIC, fields.map(u32::to_le_bytes).as_flattened()].concat();
         let digest = state.compute_digest();
@@ -115,6 +119,7 @@ impl SnapshotEncoder {
             written_count: 0,
             next_id: AccountId(0),
             tables,
+            ended_tables: ended_tables.map(TableEncoder::new).collect(),
             digest,
         }
     }
@@ -164,7 +169,8 @@ impl SnapshotEncoder {
         let has_more = self.written_count < self.row_count
             || (self.tables.as_mut()).is_some_and(|(holds, controls)| {
                 holds.write_part(output) || controls.write_part(output)
-            });
+            })
+            || self.ended_tables.iter_mut().any(|table| table.write_part(output));
         if !has_more {
             output.extend(self.digest);
         }
@@ -247,6 +253,9 @@ pub(crate) fn read_snapshot(input: &mut dyn Read) -> io::Result<LedgerState> {
         read_table(input, |words| insert_hold(words, &mut state))?;
         read_table(input, |words| insert_control(words, &mut state))?;
     }
+    for end in HoldEnd::ALL.into_iter().filter(|_| version > 2) {
+        read_table(input, |words| insert_ended_hold(end, words, &mut state))?;
+    }
     if read_bytes(input)? != state.compute_digest() {
         return Err(build_error("the stored digest differs from that of the contents".to_owned()));
     }
@@ -278,6 +287,17 @@ fn insert_hold(words: [u64; HOLD_WORD_COUNT], state: &mut LedgerState) -> Option
         && debit.currency == credit.currency
         && state.holds.has_capacity(debit.owner);
     is_valid.then(|| state.open_hold(debit, hold).ok())?
+}
+
+fn insert_ended_hold(
+    end: HoldEnd,
+    [debit, id, time_ms]: [u64; ENDED_HOLD_WORD_COUNT],
+    state: &mut LedgerState,
+) -> Option<()> {
+    let (debit, id) = (state.accounts.find_account(AccountId(debit))?.id, HoldId(id));
+    let is_new =
+        state.holds.find_hold(debit, id).is_none() && !state.ended_holds.has_number(debit, id);
+    (is_new && !state.ended_holds.insert_number(end, debit, id, time_ms)).then_some(())
 }
 
 fn insert_control(words: [u64; CONTROL_WORD_COUNT], state: &mut LedgerState) -> Option<()> {

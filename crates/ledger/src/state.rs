@@ -12,6 +12,7 @@ use lanecast_protocol::{ClientId, CommitTime, RuleVersion, StateDigest};
 use crate::account_index::{AccountHandle, AccountRange};
 use crate::account_table::{Account, AccountTable};
 use crate::control_table::{Control, ControlTable};
+use crate::ended_holds::EndedHolds;
 use crate::hold_table::HoldTable;
 use crate::holds::Reservation;
 use crate::interest::{InterestRun, check_overflow, post_interest};
@@ -31,6 +32,7 @@ pub(crate) struct LedgerState {
     /// The business date of the last posted interest run on the accounts without a currency.
     pub last_business_date: Option<BusinessDate>,
     pub holds: HoldTable,
+    pub ended_holds: EndedHolds,
     pub controls: ControlTable,
 }
 
@@ -43,7 +45,12 @@ pub(crate) struct Environment {
 }
 
 impl Environment {
-    /// Every position of rule version 2 has a time.
+    /// Returns whether the rules that version 3 adds to holds apply.
+    pub fn has_binding_holds(self) -> bool {
+        self.rule_version >= RuleVersion(3)
+    }
+
+    /// From rule version 2 on, every position has a time.
     pub fn get_time_ms(self) -> u64 {
         self.time.map_or(0, CommitTime::to_unix_ms)
     }
@@ -58,11 +65,12 @@ impl LedgerState {
         }
     }
 
-    /// Returns whether rule version 1 can produce this state, apart from the number of accounts.
-    pub fn has_only_first_version_data(&self) -> bool {
-        !self.accounts.has_currencies()
-            && self.holds.records.get_record_count() == 0
-            && self.controls.records.get_record_count() == 0
+    /// Returns the lowest rule version that can produce this state, apart from the number of accounts.
+    pub fn get_data_version(&self) -> u32 {
+        let has_second_version_data = self.accounts.has_currencies()
+            || self.holds.records.get_record_count() > 0
+            || self.controls.records.get_record_count() > 0;
+        if self.ended_holds.is_empty() { 1 + u32::from(has_second_version_data) } else { 3 }
     }
 
     pub fn compute_digest(&self) -> StateDigest {
@@ -76,8 +84,10 @@ impl LedgerState {
             totals.owner_checksum,
             self.holds.records.get_checksum().into(),
             self.controls.records.get_checksum().into(),
+            self.ended_holds.tables[0].get_checksum().into(),
+            self.ended_holds.tables[1].get_checksum().into(),
         ];
-        let field_count = if self.has_only_first_version_data() { 6 } else { fields.len() };
+        let field_count = [6, 8, fields.len()][self.get_data_version() as usize - 1];
         blake3::hash(fields.map(i128::to_le_bytes)[..field_count].as_flattened()).into()
     }
 
@@ -104,7 +114,6 @@ impl LedgerState {
     ) -> Result<(), Rejection> {
         let is_known = operation.get_rule_version() <= environment.rule_version;
         require_condition(is_known, Rejection::MalformedOperation)?;
-        let time_ms = environment.get_time_ms();
         match *operation {
             Operation::Transfer { debit, credit, amount } => {
                 self.post_leg(client_id, Leg { debit, credit, amount })
@@ -116,7 +125,7 @@ impl LedgerState {
                     client_id,
                     Reservation { id, leg, timeout_ms, counter },
                     self.find_leg_accounts(leg),
-                    time_ms,
+                    environment,
                 )
             }
             Operation::ReserveExchange {
@@ -134,23 +143,23 @@ impl LedgerState {
                     client_id,
                     Reservation { id, leg, timeout_ms, counter },
                     self.find_leg_accounts(leg),
-                    time_ms,
+                    environment,
                 )
             }
             Operation::Post { debit, credit, amount, hold } => {
                 let leg = Leg { debit, credit, amount };
-                self.post_hold(client_id, hold, leg, self.find_leg_accounts(leg), time_ms)
+                self.post_hold(client_id, hold, leg, self.find_leg_accounts(leg), environment)
             }
             Operation::PostExchange { hold, legs } => {
-                self.post_exchange(client_id, hold, legs, time_ms)
+                self.post_exchange(client_id, hold, legs, environment)
             }
             Operation::Void { debit, credit, hold } => {
-                self.void_hold(client_id, hold, [debit, credit], time_ms)
+                self.void_hold(client_id, hold, [debit, credit], environment)
             }
             Operation::Cancel {} => Err(Rejection::Cancelled),
             _ if client_id != ClientId::OPERATOR => Err(Rejection::OperatorRequired),
             Operation::Expire { debit, credit, hold } => {
-                self.expire_hold(hold, [debit, credit], time_ms)
+                self.expire_hold(hold, [debit, credit], environment)
             }
             Operation::OpenAccounts { first, count, owner, overdraft_limit } => {
                 let range = AccountRange::new(first, count, owner, Currency::NONE);

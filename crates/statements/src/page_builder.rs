@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
-use lanecast_ledger::{AccountId, StatementEntry, StatementPage};
+use lanecast_ledger::{AccountId, Change, StatementEntry, StatementPage};
 use lanecast_protocol::{ClientId, Position, QueryError};
 
 use crate::page_reader::AccountView;
@@ -86,18 +86,20 @@ impl<'a> PageBuilder<'a> {
                 .into_iter()
                 .fold(segment.extent.end_position.min(statement_end), Position::min);
             for &(position, change) in &changes[first_change..count_below(page.end)] {
-                let (page_index, entry_index) = (self.pages.len(), page.entries.len());
-                let block = (index, segment.find_transaction_block(position));
-                let entry = PendingEntry { position, page_index, entry_index };
-                self.pending_entries.entry(block).or_default().push(entry);
-                page.entries.push(StatementEntry {
-                    position,
-                    time: None,
-                    client_id: ClientId::OPERATOR,
-                    transaction_id: Vec::new(),
-                    change,
-                    balance: page.get_closing_balance().wrapping_add(change.get_amount()),
-                });
+                for change in split_wrapped_change(change, page.get_closing_balance()) {
+                    let (page_index, entry_index) = (self.pages.len(), page.entries.len());
+                    let block = (index, segment.find_transaction_block(position));
+                    let entry = PendingEntry { position, page_index, entry_index };
+                    self.pending_entries.entry(block).or_default().push(entry);
+                    page.entries.push(StatementEntry {
+                        position,
+                        time: None,
+                        client_id: ClientId::OPERATOR,
+                        transaction_id: Vec::new(),
+                        change,
+                        balance: page.get_closing_balance().wrapping_add(change.get_amount()),
+                    });
+                }
             }
         }
         self.entry_count += page.entries.len();
@@ -148,4 +150,17 @@ impl<'a> PageBuilder<'a> {
         }
         Err(self.view.describe_gap(count, format!("for position={position}")))
     }
+}
+
+/// Returns the entries that `change` gives after `balance`. The interest of a funding account can exceed the range of
+/// an amount, and is stored modulo 2^64. It then becomes two entries, with the balance 0 between them.
+fn split_wrapped_change(change: Change, balance: i64) -> impl Iterator<Item = Change> {
+    let (first, second) = match change {
+        Change::Interest { amount } if balance.checked_add(amount).is_none() => (
+            Change::Interest { amount: -balance },
+            Some(Change::Interest { amount: balance.wrapping_add(amount) }),
+        ),
+        _ => (change, None),
+    };
+    std::iter::once(first).chain(second)
 }

@@ -98,7 +98,12 @@ async fn run_operations(cluster: &mut TestCluster, command: &str) -> Replay {
     cluster.wait_until_ready().await.unwrap();
     let mut replay = Replay {
         tail: cluster.open_reader(OPERATOR).tail(Position(0)),
-        model: Model { has_version_2: true, time_ms: 1 << 40, ..Model::default() },
+        model: Model {
+            has_version_2: true,
+            has_version_3: true,
+            time_ms: 1 << 40,
+            ..Model::default()
+        },
         results: Vec::new(),
         statements: BTreeMap::new(),
         visible_positions: BTreeMap::new(),

@@ -8,3 +8,4 @@ mod rules;
 mod second_version;
 mod snapshots;
 mod support;
+mod third_version;

@@ -20,9 +20,15 @@ fn parse_operation(text: &str) -> Operation {
     serde_json::from_value(object).unwrap_or_else(|error| panic!("{text}: {error}"))
 }
 
-/// Each line is `CLIENT OPERATION -> RESULT`, or `at MILLISECONDS`. The state passes through a snapshot after each.
 #[track_caller]
 fn run_script(ledger: &mut Ledger, script: &str) {
+    run_script_under_version(ledger, RuleVersion(2), script);
+}
+
+/// Each line is `CLIENT OPERATION -> RESULT`, or `at MILLISECONDS`. The state passes through a snapshot after each.
+#[track_caller]
+pub fn run_script_under_version(ledger: &mut Ledger, version: RuleVersion, script: &str) {
+    ledger.set_rule_version(version);
     let mut time_ms = START_MS;
     for line in script.lines().map(str::trim).filter(|line| !line.is_empty()) {
         let (client, rest) = line.split_once(' ').unwrap();
@@ -32,7 +38,7 @@ fn run_script(ledger: &mut Ledger, script: &str) {
         }
         let (text, expected) = rest.split_once(" -> ").unwrap_or((rest, "posted"));
         let mut restored = restore_ledger(&take_snapshot(ledger)).unwrap();
-        restored.set_rule_version(RuleVersion(2));
+        restored.set_rule_version(version);
         for ledger in [&mut *ledger, &mut restored] {
             ledger.set_commit_time(CommitTime::from_unix_ms(time_ms).unwrap());
             let result = apply_operation(ledger, client.parse().unwrap(), parse_operation(text));
@@ -45,7 +51,7 @@ fn run_script(ledger: &mut Ledger, script: &str) {
 }
 
 /// Client `c` owns the accounts `10c` and `10c + 1` in EUR, and `10c + 5` in USD, with the limit 100.
-fn build_banks() -> Ledger {
+pub fn build_banks() -> Ledger {
     let mut ledger = Ledger::default();
     ledger.set_rule_version(RuleVersion(2));
     for owner in 0..4 {

@@ -107,6 +107,11 @@ impl Generator {
         }
     }
 
+    /// Under rule version 3, `range` moves as holds end, so that some numbers are always unused.
+    fn choose_hold_number(&mut self, model: &Model, range: std::ops::Range<u64>) -> u64 {
+        self.random.random_range(range) + model.ended_holds.len() as u64 / 2
+    }
+
     fn generate_payment(&mut self, model: &Model) -> Submission {
         let Leg { debit, credit, amount } = self.choose_leg(model);
         let payload = match self.random.random_range(0..10) {
@@ -117,7 +122,7 @@ impl Generator {
             }
             _ => {
                 let (number, timeout_ms) =
-                    (self.random.random_range(0..6u64), self.choose_timeout());
+                    (self.choose_hold_number(model, 0..6), self.choose_timeout());
                 encode_fields!(6, debit, credit, amount, number, timeout_ms)
             }
         };
@@ -152,7 +157,7 @@ impl Generator {
                 second = self.choose_leg(model);
             }
         }
-        let number = self.random.random_range(4..9u64);
+        let number = self.choose_hold_number(model, 4..9);
         let Leg { debit, credit, amount } = first;
         let post = encode_fields!(10, number, debit, credit, amount);
         let post =

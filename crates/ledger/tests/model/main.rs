@@ -1,5 +1,5 @@
-//! Compares the ledger with an independent model of its manual on a million random operations, across
-//! snapshots and the activation of rule version 2.
+//! Compares the ledger with an independent model of its manual on two million random operations, across
+//! snapshots and the activation of rule versions 2 and 3.
 
 mod generator;
 mod specification;
@@ -15,7 +15,7 @@ use rand::RngExt;
 use specification::{Model, OPERATOR};
 
 const THREAD_COUNT: u64 = 8;
-const SEED_COUNT: u64 = 400;
+const SEED_COUNT: u64 = 800;
 const OPERATIONS_PER_SEED: u64 = 2500;
 const START_TIME_MS: u64 = 1_800_000_000_000;
 
@@ -111,7 +111,8 @@ impl Comparison<'_> {
     fn restore_ledger(&mut self) {
         let (snapshot, mut ledger) = (write_snapshot(&self.ledger), Ledger::default());
         ledger.restore_snapshot(&mut &snapshot[..]).unwrap();
-        ledger.set_rule_version(RuleVersion(if self.model.has_version_2 { 2 } else { 1 }));
+        let versions = [true, self.model.has_version_2, self.model.has_version_3];
+        ledger.set_rule_version(RuleVersion(versions.map(u32::from).iter().sum()));
         assert_eq!(ledger.compute_digest(), self.ledger.compute_digest(), "seed={}", self.seed);
         (self.ledger, self.snapshot) = (ledger, None);
     }
@@ -151,6 +152,11 @@ impl Comparison<'_> {
             if self.position >= activation_position && !self.model.has_version_2 {
                 self.model.has_version_2 = true;
                 self.ledger.set_rule_version(RuleVersion(2));
+            }
+            let is_due = self.seed >= SEED_COUNT / 2 && self.position >= 2 * activation_position;
+            if is_due && !self.model.has_version_3 {
+                self.model.has_version_3 = true;
+                self.ledger.set_rule_version(RuleVersion(3));
             }
             self.model.time_ms += self.generator.random.random_range(0..3);
             self.apply_batch();
@@ -199,7 +205,7 @@ fn ledger_agrees_with_the_model_of_its_manual() {
     }
     // The limits on accounts and holds are beyond the model's size.
     for name in
-        (1..=30).filter(|code| ![10, 22].contains(code)).map(ResultCode).map(get_result_name)
+        (1..=32).filter(|code| ![10, 22].contains(code)).map(ResultCode).map(get_result_name)
     {
         assert!(counts.keys().any(|key| key.1 == name), "no operation has result={name}");
     }

@@ -57,10 +57,13 @@ pub struct Effects {
 #[derive(Clone, Debug, Default)]
 pub struct Model {
     pub has_version_2: bool,
+    pub has_version_3: bool,
     pub time_ms: u64,
     pub accounts: BTreeMap<u64, Account>,
     /// By `debit` and `hold`.
     pub holds: BTreeMap<(u64, u64), Hold>,
+    /// The keys of the holds that have ended under rule version 3.
+    pub ended_holds: BTreeSet<(u64, u64)>,
     pub bank_freezes: BTreeMap<u32, u8>,
     pub business_dates: BTreeMap<[u8; 3], u16>,
 }
@@ -287,6 +290,7 @@ impl Step {
         }
         self.check_payment(leg)?;
         require(!self.state.holds.contains_key(&(leg.debit, number)), "hold_exists")?;
+        require(!self.state.ended_holds.contains(&(leg.debit, number)), "hold_number_used")?;
         self.check_available(leg, true)?;
         let expiry_ms = self.state.time_ms + u64::from(timeout_ms);
         self.state.holds.insert((leg.debit, number), Hold { leg, expiry_ms, counter });
@@ -307,13 +311,18 @@ impl Step {
         require(self.state.time_ms < hold.expiry_ms, "hold_expired").map(|()| hold)
     }
 
+    fn end_hold(&mut self, key: (u64, u64)) {
+        self.state.holds.remove(&key).unwrap();
+        self.state.ended_holds.extend(self.state.has_version_3.then_some(key));
+    }
+
     fn settle_holds(&mut self, legs: &[Leg], number: u64) -> Check {
         for &leg in legs {
             self.check_accounts(leg)?;
             self.check_freezes(leg)?;
         }
         legs.iter().try_for_each(|&leg| {
-            self.state.holds.remove(&(leg.debit, number)).unwrap();
+            self.end_hold((leg.debit, number));
             self.add_entries(leg, "hold_posted", leg.amount)
         })
     }
@@ -322,6 +331,8 @@ impl Step {
         let hold = self.find_postable_hold(leg, number)?;
         require(hold.counter.is_none(), "exchange_mismatch")?;
         require(leg.amount <= hold.leg.amount, "amount_exceeds_hold")?;
+        let may_post_part = !self.state.has_version_3 || self.is_owner(leg.credit);
+        require(leg.amount == hold.leg.amount || may_post_part, "payee_required")?;
         self.settle_holds(&[leg], number)
     }
 
@@ -345,9 +356,16 @@ impl Step {
             self.require_operator()?;
         }
         let hold = self.find_hold(debit, credit, number, self.client == OPERATOR)?;
-        let may_release_early = !is_expiry && (self.client == OPERATOR || self.is_owner(credit));
+        let is_agreed = self.state.holds.iter().any(|(&(_, other_number), other)| {
+            other_number == number
+                && other.counter == Some((credit, hold.leg.amount))
+                && hold.counter == Some((other.leg.credit, other.leg.amount))
+        });
+        let is_bound = self.state.has_version_3 && is_agreed && !self.is_owner(debit);
+        let may_release_early =
+            !is_expiry && (self.client == OPERATOR || self.is_owner(credit) && !is_bound);
         require(may_release_early || self.state.time_ms >= hold.expiry_ms, "hold_not_expired")?;
-        self.state.holds.remove(&(debit, number));
+        self.end_hold((debit, number));
         self.add_entries(hold.leg, if is_expiry { "expired" } else { "voided" }, 0)
     }
 

@@ -7,7 +7,7 @@ mod support;
 use std::io::ErrorKind;
 
 use lanecast_ledger::{AccountId, Change, StatementQuery};
-use lanecast_protocol::{Position, QueryError};
+use lanecast_protocol::{Position, QueryError, RuleVersion, StateMachine};
 use lanecast_statements::StatementOptions;
 use lanecast_storage::disk::MemoryDisk;
 use rand::rngs::StdRng;
@@ -49,6 +49,38 @@ fn entries_equal_the_reference_for_every_range_and_segment_size() {
             replica.take_snapshot();
         }
     }
+}
+
+#[test]
+fn interest_above_the_range_of_an_amount_becomes_two_entries() {
+    use lanecast_ledger::{BusinessDate, Operation};
+    const AMOUNT: u64 = 5_000_000_000_000_000_000;
+    let order = Order::generate_with(1, 20, RuleVersion(2), |position, _| {
+        let (first, owner) = (AccountId(0), Default::default());
+        let operation = match position {
+            0 => Operation::OpenAccounts { first, count: 40, owner, overdraft_limit: AMOUNT },
+            // The funding account 1, and 19 others, get `AMOUNT`.
+            1..=20 => Operation::Transfer {
+                debit: AccountId(2 * position - 2),
+                credit: AccountId(2 * position - 1),
+                amount: AMOUNT,
+            },
+            _ => Operation::CurrencyInterestRun {
+                rate_ppb: 100_000_000,
+                business_date: BusinessDate(1),
+                funding_account: AccountId(1),
+                debit_rate_ppb: 0,
+                currency: lanecast_ledger::Currency::NONE,
+            },
+        };
+        (0, operation)
+    });
+    let amounts = order.entries[&AccountId(1)].iter().map(|entry| entry.change.get_amount());
+    assert_eq!(Vec::from_iter(amounts.skip(2)), [-5 * 10_i64.pow(18), -45 * 10_i64.pow(17)]);
+    let mut replica = TestReplica::open(&MemoryDisk::default(), OPTIONS);
+    replica.ledger.set_rule_version(RuleVersion(2));
+    replica.apply_until(&order, 20);
+    replica.check_all_statements(&order);
 }
 
 #[test]

@@ -85,10 +85,16 @@ fn list_changes(operation: Operation, before: &Ledger, after: &Ledger) -> Vec<(A
             ..first.0 + u64::from(count))
             .map(|id| (AccountId(id), Change::Opened { overdraft_limit }))
             .collect(),
-        Operation::InterestRun { .. } => (before.iter_balances().zip(after.iter_balances()))
-            .filter(|(old, new)| old.balance != new.balance)
-            .map(|(old, new)| (old.account, Change::Interest { amount: new.balance - old.balance }))
-            .collect(),
+        Operation::InterestRun { .. } | Operation::CurrencyInterestRun { .. } => (before
+            .iter_balances()
+            .zip(after.iter_balances()))
+        .filter(|(old, new)| old.balance != new.balance)
+        .flat_map(|(old, new)| {
+            let amounts = new.balance.checked_sub(old.balance).map(|amount| vec![amount]);
+            let amounts = amounts.unwrap_or_else(|| vec![-old.balance, new.balance]);
+            amounts.into_iter().map(move |amount| (old.account, Change::Interest { amount }))
+        })
+        .collect(),
         Operation::Reserve { debit, credit, amount, hold, .. } => {
             [(debit, -1, credit), (credit, 1, debit)]
                 .map(|(account, sign, counterparty)| {
