@@ -321,8 +321,8 @@ impl DiskCheck {
     }
 
     /// Returns whether a lane that runs without `member` has answered, or else the processes without
-    /// which nothing is delivered: a majority of the lane, an aggregator and a replica. A lane that
-    /// has held no election needs only its members.
+    /// which nothing is delivered: a majority of the lane, an aggregator and two replicas, or one of only
+    /// two. Two replicas have confirmed each result, so of three, one that answers has seen it. A lane that has held no election needs only its members.
     fn has_quorum(&self, member: &Member) -> bool {
         let (lane, own_node) = (member.get_lane(), member.get_id().node);
         let has_answered = |node: &NodeId| {
@@ -333,10 +333,12 @@ impl DiskCheck {
             || is_node_majority(member.get_members().iter(), has_answered);
         let terms = self.iter_answers(lane).map(|(_, answer)| answer.term);
         let is_new_lane = terms.chain([member.get_term()]).all(|term| term == Term::default());
-        let has_observers = [Role::Aggregator, Role::Replica].into_iter().all(|role| {
-            let mut observers = self.observers.iter().filter(|(observer, _)| observer.role == role);
-            observers.clone().next().is_none() || observers.any(|(_, &has_answered)| has_answered)
-        });
+        let has_observers =
+            [(Role::Aggregator, 1), (Role::Replica, 2)].into_iter().all(|(role, count)| {
+                let observers = self.observers.iter().filter(|(observer, _)| observer.role == role);
+                let required_count = count.min(observers.clone().count().div_ceil(2));
+                observers.filter(|&(_, &has_answered)| has_answered).count() >= required_count
+            });
         self.has_other_majority(member) || (has_lane_majority && (is_new_lane || has_observers))
     }
 
@@ -363,7 +365,7 @@ impl DiskCheck {
         } else {
             tracing::warn!(
                 ?lane_peers,
-                "waiting for answers from a majority of each lane, an aggregator and a replica"
+                "waiting for answers from a majority of each lane, an aggregator and two replicas, or one of two"
             );
         }
     }

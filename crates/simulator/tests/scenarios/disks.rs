@@ -102,6 +102,37 @@ fn disk_rolled_back_in_place_elects_nobody_while_the_replicas_start_late() {
     assert_recovery(&mut cluster);
 }
 
+/// A false confirmation stands for a proof that has returned together with the disk.
+#[test]
+fn rolled_back_disk_that_counts_as_proven_elects_nobody_beside_one_outdated_replica() {
+    let topology = Topology { replica_count: 3, ..build_single_lane_topology() };
+    let mut cluster = Cluster::start(separate_roles(topology), 1);
+    let ([_, lagging, holder], replicas) =
+        (get_members(&cluster), cluster.list_nodes_with_role(Role::Replica));
+    cluster.crash_node(lagging);
+    cluster.crash_node(replicas[2]);
+    cluster.run_for(Duration::from_millis(200));
+    let snapshot = cluster.take_disk_snapshot(holder);
+    let call = cluster.submit_to_lane(LANE);
+    cluster.wait_for_result(call, TIMEOUT);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.stop_all_nodes();
+    cluster.cut_power(holder);
+    cluster.restore_disk(holder, &snapshot, RestoreMode::InPlace);
+
+    for nodes in [
+        [cluster.list_nodes_with_role(Role::Aggregator), vec![lagging, holder, replicas[2]]]
+            .concat(),
+        vec![replicas[0]],
+    ] {
+        nodes.into_iter().for_each(|node| cluster.start_node(node));
+        cluster.run_for(Duration::from_millis(200));
+        cluster.confirm_disk(holder);
+        assert_no_election(&mut cluster, &[lagging, holder]);
+    }
+    assert_recovery(&mut cluster);
+}
+
 /// Commits a posting on the leader and one follower, and restores that follower from an older copy.
 /// `delay` after its start, the member at `damaged_index` gets an empty disk or its own older copy.
 /// The lane may stop, but the posting never moves. Returns `false`, without the second fault, if the

@@ -1,0 +1,10 @@
+# A rollback that matched its proof assigned an acknowledged position again
+
+- **Found by** a model testing the lanes, after a suspicion from reading.
+- **How it showed:** one region was down. A member acknowledged a payment, and its disk then returned to an earlier state together with its proof. It started beside that region's member and replica, and another payment got the same position.
+- **Cause:** one replica's answer completed the disk check, however old its frontiers were.
+- **Fix:** without a majority of the other members, two replicas must answer, unless the cluster has only two. Of three, one then has confirmed every delivered result, and stores its frontier.
+- **Test:** `rolled_back_disk_that_counts_as_proven_elects_nobody_beside_one_outdated_replica`.
+- **Cost:** a lane that has lost its majority orders again only once two replicas run. Results needed that already.
+- **What remains:** the loss needs a proof that returns with the disk, the absence of every other holder, and two replicas that have not stored the entry. Such a node cannot be told from one that has merely restarted,
+  and waiting for the absent member would give up the promise that a majority suffices. The fault model still excludes it.
