@@ -63,6 +63,12 @@ impl StoredEpochs {
         self.generation == other.generation && self.iter_recoveries().eq(other.iter_recoveries())
     }
 
+    /// Returns whether `other` has all of this directory's forced recoveries, and a later one.
+    pub(crate) fn is_before(&self, other: &StoredEpochs) -> bool {
+        let [own, others] = [self, other].map(|epochs| Vec::from_iter(epochs.iter_recoveries()));
+        self.generation == other.generation && own.len() < others.len() && others.ends_with(&own)
+    }
+
     /// Returns the epoch after those of `config` and of the directory, which an older `config` lacks.
     pub fn find_unused_epoch(&self, config: &ClusterConfig) -> u64 {
         self.restores.iter().map(|restore| restore.epoch).fold(config.get_epoch(), Ord::max) + 1
@@ -189,5 +195,45 @@ mod tests {
             Restore { epoch: 1, first_position, generation_id: None, archive_segment: None };
         let epochs = StoredEpochs { generation: Generation::UNRECORDED, restores: vec![restore] };
         assert_eq!(epochs.find_unused_epoch(&ClusterConfig::default()), 2);
+    }
+
+    #[test]
+    fn only_a_node_without_lanes_may_precede_a_forced_recovery() {
+        use lanecast_protocol::{LaneConfig, NodeId};
+        let recovery = Restore {
+            epoch: 1,
+            first_position: Position(5),
+            generation_id: None,
+            archive_segment: None,
+        };
+        let lanes = vec![LaneConfig {
+            home_region: "east".into(),
+            members: [1, 2].map(NodeId).into(),
+            moves: Vec::new(),
+        }];
+        let config = ClusterConfig { lanes, ..Default::default() };
+        let list_nodes = |has_recovery: [bool; 3]| {
+            let inventories =
+                Vec::from_iter((1..).map(NodeId).zip(has_recovery).map(|(node, has_recovery)| {
+                    let restores = Vec::from_iter(has_recovery.then_some(recovery));
+                    let epochs = StoredEpochs { generation: Generation::UNRECORDED, restores };
+                    let backup = Some(crate::BackupInventory { epochs, logs: Vec::new() });
+                    let cluster_id = config.cluster_id;
+                    crate::Inventory {
+                        cluster_id,
+                        epoch: 1,
+                        node,
+                        token: 0,
+                        fenced_address: None,
+                        backup,
+                    }
+                }));
+            let backups = crate::restore_manifest::list_current_backups(&config, &inventories);
+            Vec::from_iter(backups.iter().map(|(node, _)| node.0))
+        };
+        assert_eq!(list_nodes([true, true, false]), [1, 2]);
+        for has_recovery in [[true, false, true], [false, false, true], [false; 3]] {
+            assert_eq!(list_nodes(has_recovery), [1, 2, 3]);
+        }
     }
 }

@@ -93,6 +93,19 @@ pub enum BackupRefusal {
     Logs(RestoreRefusal),
 }
 
+/// Omits the backup of a node without lanes that precedes a forced recovery. A node records one only while it votes.
+pub(crate) fn list_current_backups<'a>(
+    config: &ClusterConfig,
+    inventories: &'a [Inventory],
+) -> Vec<(NodeId, &'a BackupInventory)> {
+    let backups = inventories.iter().filter_map(|item| Some((item.node, item.backup.as_ref()?)));
+    let is_outdated = |node, backup: &BackupInventory| {
+        config.lanes.iter().all(|lane| !lane.members.contains(&node))
+            && backups.clone().any(|(_, other)| backup.epochs.is_before(&other.epochs))
+    };
+    backups.clone().filter(|&(node, backup)| !is_outdated(node, backup)).collect()
+}
+
 /// Returns the plan for a cold backup, and the first position of the last epoch of `config` that it may lose.
 /// `archived_entries` has the archive's last entry of each lane, or is empty.
 pub fn plan_backup_restore(
@@ -100,7 +113,7 @@ pub fn plan_backup_restore(
     inventories: &[Inventory],
     archived_entries: &[EntryId],
 ) -> Result<(RestorePlan, Position), BackupRefusal> {
-    let backups = inventories.iter().filter_map(|item| Some((item.node, item.backup.as_ref()?)));
+    let backups = list_current_backups(config, inventories).into_iter();
     // A node without entries may not have learned its generation.
     let mut used_backups = (backups.clone())
         .filter(|(_, backup)| backup.logs.iter().any(|log| log.get_last().id.index.0 > 0));
