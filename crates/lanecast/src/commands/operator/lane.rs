@@ -198,6 +198,19 @@ fn wait_for_moves(
     Ok(exit_code)
 }
 
+/// Returns a lane of `node` in which other members answer, and none of them holds all IDs.
+pub(super) fn find_lane_without_ids(prober: &Prober, node: NodeId) -> Option<LaneId> {
+    let lanes = prober.config.iter_lanes().filter(|(_, lane)| lane.members.contains(&node));
+    let lanes = Vec::from_iter(lanes.map(|(lane, _)| lane));
+    let statuses = MemberStatuses::fetch_statuses(prober, &lanes);
+    lanes.into_iter().find(|&lane| {
+        let is_member = |node| prober.config.lanes[lane.to_index()].members.contains(node);
+        let members =
+            statuses.0.iter().filter(|(node, member)| member.lane == lane && is_member(node));
+        members.map(|(_, member)| member.id_copy_percent.is_some()).min() == Some(true)
+    })
+}
+
 struct MemberStatuses(Vec<(NodeId, MemberStatus)>);
 
 impl MemberStatuses {

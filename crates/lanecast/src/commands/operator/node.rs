@@ -56,6 +56,10 @@ pub enum Command {
         /// of a lane requires that.
         #[arg(long)]
         same_disk: bool,
+        /// Continue although no other member of a lane has verified that it holds all IDs. A retry of an
+        /// ID that only the node's disk has is then paid again.
+        #[arg(long, conflicts_with = "same_disk")]
+        discard_ids: bool,
         #[command(flatten)]
         machine: MachineArguments,
     },
@@ -130,8 +134,8 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Remove { name, force, reduce_redundancy, flags } => {
             remove_node(&flags, &name, force, reduce_redundancy)?
         }
-        Command::Replace { timeout, same_disk, machine } => {
-            return replace_machine(machine, timeout, same_disk);
+        Command::Replace { timeout, same_disk, discard_ids, machine } => {
+            return replace_machine(machine, timeout, same_disk, discard_ids);
         }
         Command::Drain(arguments) => return drain::drain_node(arguments),
         Command::Undrain { name, flags } => drop(drain::set_draining(&flags, &name, false)?),
@@ -182,14 +186,26 @@ fn replace_machine(
     arguments: MachineArguments,
     timeout: Duration,
     same_disk: bool,
+    discard_ids: bool,
 ) -> Result<ExitCode> {
     let MachineArguments { name, address, http_address, metrics_address, validity, flags } =
         arguments;
     let (mut editor, registry) = (flags.open_current_editor()?, flags.load_registry()?);
     let node = find_node(&mut editor.config, &name)?;
-    let outcome = Prober::open(&flags)?.probe_nodes(std::slice::from_ref(node)).remove(0);
+    let prober = Prober::open(&flags)?;
+    let outcome = prober.probe_nodes(std::slice::from_ref(node)).remove(0);
     if let Ok(_) | Err(ConnectError::Rejected(_) | ConnectError::CertificateRejected(_)) = outcome {
         bail!("{name} still answers at {}; stop it for good first", node.address);
+    }
+    if !same_disk
+        && !discard_ids
+        && let Some(lane) = super::lane::find_lane_without_ids(&prober, node.id)
+    {
+        bail!(
+            "nothing was changed: the members of lane {lane} that answer still copy or compare IDs, as after an \
+             upgrade, so {name} may have the only valid ones. Start it or another member, or move its disk and pass \
+             --same-disk. If that disk is lost, pass --discard-ids; a retry of an ID that only it had is then paid again"
+        );
     }
     ensure!(
         metrics_address.is_some() || node.metrics_address.is_none(),

@@ -220,7 +220,7 @@ fn write_id_waits(output: &mut impl Write, report: &ClusterReport) -> io::Result
         writeln!(
             output,
             "  A comparison, as after an upgrade, waits for {name}. Start it, or if its disk is \
-             lost, run `lanecast node replace {name}`."
+             lost, run `lanecast node replace {name}`, which states what that risks."
         )?;
     }
     Ok(())
