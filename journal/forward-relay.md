@@ -31,4 +31,4 @@ Nothing without a cut, but one byte per request. A relayed request takes the rou
 
 ## What remains
 
-Only the timeout of a submission ends a relay. A bank that sends nothing but lookups keeps one that hears the leader and cannot send to it.
+The rule that a timeout ends a relay was later [replaced](bugs/lookups-stay-on-failed-relay.md): a follower offers only a leader that answers it.

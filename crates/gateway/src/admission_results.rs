@@ -92,6 +92,12 @@ impl Gateway {
             if admission_results.iter().any(is_known) {
                 self.congestion.record_known_ids(now);
             }
+        } else if timing.is_none()
+            && admission_results
+                .iter()
+                .any(|result| matches!(result, AdmissionResult::Pending { .. }))
+        {
+            self.congestion.record_untimed_admission();
         }
         let attempts = self.dispatcher.take_request(request_id).into_iter().flatten();
         let mut admission_results = admission_results.iter().copied();

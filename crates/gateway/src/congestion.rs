@@ -146,6 +146,11 @@ impl CongestionControl {
         self.queue.record_delay(leader, delay.as_secs_f64(), count);
     }
 
+    /// Records that a leader has admitted attempts, and has stated no timing.
+    pub fn record_untimed_admission(&mut self) {
+        self.queue.discard_previous_delay();
+    }
+
     /// Records that `count` new IDs have got their positions, after `path` besides their queue delay.
     pub fn record_new_ids(&mut self, now: Timestamp, path: Duration, count: usize) {
         self.paths_s.add_samples(path.as_secs_f64(), count);

@@ -55,8 +55,6 @@ struct LeaderQueue {
     unanswered_bytes: usize,
     /// The follower that passes the requests on, and when its offer expires.
     relay: Option<(NodeId, Timestamp)>,
-    /// The last relay through which a request has timed out, and until when its offers are ignored.
-    failed_relay: Option<(NodeId, Timestamp)>,
 }
 
 impl LeaderQueue {
@@ -81,8 +79,6 @@ struct OpenRequest {
 struct SentRequest {
     /// The key is the request ID.
     leader: Checked<NodeId>,
-    /// The node to which the request was sent: the leader, or a relay.
-    destination: NodeId,
     sent_at: Timestamp,
     byte_count: usize,
     /// One element per transaction.
@@ -150,11 +146,7 @@ impl Dispatcher {
         if now < leadership.expires_at || term < leadership.term {
             return false;
         }
-        let LeaderQueue { relay, failed_relay, .. } =
-            self.queues.entry(term.get_owner()).or_default();
-        if failed_relay.is_some_and(|(node, ignored_until)| node == source && now < ignored_until) {
-            return false;
-        }
+        let relay = &mut self.queues.entry(term.get_owner()).or_default().relay;
         // The first relay stays, because the leader ignores a request that a later one has overtaken.
         if relay.is_none_or(|(node, expires_at)| node == source || now >= expires_at) {
             *relay = Some((source, now + LEADER_TIMEOUT));
@@ -315,14 +307,6 @@ impl Dispatcher {
         while let Some((&request_id, request)) = self.requests.first_key_value()
             && now.duration_since(request.sent_at) >= REQUEST_TIMEOUT
         {
-            let (leader, destination) =
-                (request.leader.read_with_key(request_id), request.destination);
-            let queue = self.queues.entry(leader).or_default();
-            // A follower may hear the leader, and be unable to send to it.
-            if queue.relay.is_some_and(|(relay, _)| relay == destination) {
-                queue.failed_relay = Some((destination, now + LEADER_TIMEOUT));
-                self.end_relay(leader);
-            }
             let attempts = self.take_request(request_id).into_iter().flatten();
             attempts.flatten().for_each(|attempt| abandon(attempt.read_value().1));
         }
@@ -358,10 +342,8 @@ impl Dispatcher {
             LaneMessage::Forward { route, request_id, client_unix_ms, lanes, checksum, batch };
         outbox.send_message(Endpoint { node, role: Role::Lane }, message);
         let leader = Checked::with_key(request_id, leader);
-        self.requests.insert(
-            request_id,
-            SentRequest { leader, destination: node, sent_at: now, byte_count, attempts },
-        );
+        self.requests
+            .insert(request_id, SentRequest { leader, sent_at: now, byte_count, attempts });
     }
 }
 

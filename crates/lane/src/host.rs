@@ -11,6 +11,7 @@ mod poll;
 mod reconfiguration;
 mod recovery_probe;
 mod timeliness;
+mod unconfirmed_refusals;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -83,6 +84,9 @@ pub struct LaneHost {
     worker_timers: WorkerTimers,
     /// The requests that wait for a peer to confirm the time, each with its arrival.
     held_forwards: VecDeque<(Timestamp, forwards::ForwardRequest)>,
+    /// The operator's proposal that waits for the same, with its arrival.
+    held_proposal: Option<(Timestamp, lanecast_protocol::ControlRecord)>,
+    unconfirmed_replies: VecDeque<unconfirmed_refusals::UnconfirmedReply>,
     /// The size of the batches in `held_forwards`, and in ID commands that have not completed.
     id_queue_bytes: usize,
 }
@@ -153,6 +157,8 @@ impl LaneHost {
             gateways: GatewaySchedule::default(),
             worker_timers: WorkerTimers::default(),
             held_forwards: VecDeque::new(),
+            held_proposal: None,
+            unconfirmed_replies: VecDeque::new(),
             id_queue_bytes: 0,
         };
         host.start_lanes(now, |member| recovery.hosted_lanes.contains(&member.get_lane()));

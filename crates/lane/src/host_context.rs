@@ -95,6 +95,14 @@ impl HostContext {
         self.wall_clock.update_time(now, find_reported_ms);
     }
 
+    /// Returns whether a peer has confirmed the commit time since `start`. Requires `update_commit_time` at `now`.
+    pub fn confirm_commit_time(&mut self, now: Timestamp, start: Timestamp) -> bool {
+        if self.wall_clock.discard_contradicted_samples(start) {
+            self.update_commit_time(now);
+        }
+        self.wall_clock.is_confirmed_since(start)
+    }
+
     /// Returns a random number other than 0, which initial members use.
     pub fn draw_nonce(&mut self) -> u64 {
         self.random.random_range(1..=u64::MAX)

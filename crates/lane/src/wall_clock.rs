@@ -158,11 +158,43 @@ impl WallClock {
     /// after `start` agrees too. No stop of the local clocks before `start` has then made the time early.
     pub fn is_confirmed_since(&self, start: Timestamp) -> bool {
         let Some((now, time)) = self.last_time.filter(|_| self.has_time()) else { return false };
+        self.peers.is_empty()
+            || (self.iter_readings_since(start, now))
+                .any(|unix_ms| unix_ms.abs_diff(time.to_unix_ms()) <= TOLERANCE_MS)
+    }
+
+    /// Discards the samples from before `start` if a later one is ahead of the agreed time by more than a client's
+    /// clock may be. After a short stop of the local clocks they are as early as those, and would outvote it.
+    /// Returns whether any was discarded.
+    pub fn discard_contradicted_samples(&mut self, start: Timestamp) -> bool {
+        let Some((now, time)) = self.last_time.filter(|_| self.has_time()) else { return false };
+        let is_contradicted = self.iter_readings_since(start, now).any(|unix_ms| {
+            unix_ms > time.to_unix_ms() + CLIENT_LEAD_MS_MAX
+                && unix_ms.abs_diff(now.unix_ms) <= TOLERANCE_MS
+        });
+        let mut has_discarded = false;
+        for peer in self.peers.values_mut().filter(|_| is_contradicted) {
+            let sample_count = peer.samples.len();
+            peer.samples.retain(|sample| sample.requested_at.time >= start);
+            has_discarded |= peer.samples.len() < sample_count;
+        }
+        has_discarded
+    }
+
+    /// Returns the clock of each other machine that has a sample which was requested at or after `start`.
+    fn iter_readings_since(&self, start: Timestamp, now: ClockStamp) -> impl Iterator<Item = u64> {
         let peers = self.peers.values().filter(|peer| !peer.is_colocated);
         let samples = peers.filter_map(|peer| peer.samples.last());
-        (samples.filter(|sample| sample.requested_at.time >= start))
-            .filter_map(|sample| sample.extrapolate_unix_ms(now))
-            .any(|unix_ms| unix_ms.abs_diff(time.to_unix_ms()) <= TOLERANCE_MS)
+        (samples.filter(move |sample| sample.requested_at.time >= start))
+            .filter_map(move |sample| sample.extrapolate_unix_ms(now))
+    }
+
+    /// Returns whether `node` has answered a message of this node from the last second.
+    pub fn has_recent_sample(&self, now: Timestamp, node: NodeId) -> bool {
+        let sample = self.peers.get(&node).and_then(|peer| peer.samples.last());
+        sample.is_some_and(|sample| {
+            is_recent(sample.requested_at, self.build_stamp(now), RENEWAL_AGE_MS)
+        })
     }
 
     /// Probes the peers that have a valid sample, however recent it is.

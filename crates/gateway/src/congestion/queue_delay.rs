@@ -13,12 +13,18 @@ use super::Mean;
 pub(super) struct QueueDelay {
     /// Of the attempts that each leader has answered in the current interval.
     leader_delays_s: BTreeMap<NodeId, Mean>,
+    /// The result of an interval without a sample.
     delay_s: f64,
 }
 
 impl QueueDelay {
     pub fn record_delay(&mut self, leader: NodeId, delay_s: f64, attempt_count: usize) {
         self.leader_delays_s.entry(leader).or_default().add_samples(delay_s, attempt_count);
+    }
+
+    /// Records an answer that states no delay, as a relayed one. An earlier delay must not outlast such answers.
+    pub fn discard_previous_delay(&mut self) {
+        self.delay_s = 0.0;
     }
 
     /// Ends the interval, and returns the lower median of the leaders' mean delays, or the previous one if
@@ -52,5 +58,7 @@ mod tests {
         assert_eq!(run_interval(queue, &[&[9.0], &[8.0], &[2.0], &[1.0]]), 2.0);
         assert_eq!(run_interval(queue, &[&[9.0], &[8.0, 6.0], &[1.0]]), 7.0);
         assert_eq!(run_interval(queue, &[]), 7.0);
+        queue.discard_previous_delay();
+        assert_eq!(run_interval(queue, &[]), 0.0);
     }
 }

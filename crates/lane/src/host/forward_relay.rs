@@ -5,6 +5,7 @@
 
 use lanecast_protocol::{
     Endpoint, ForwardRoute, GatewayMessage, LaneMessage, NodeId, NodeMessage, Outbox, Role,
+    Timestamp,
 };
 
 use super::LaneHost;
@@ -67,10 +68,14 @@ pub(super) fn relay_request(
 }
 
 impl LaneHost {
-    /// Answers [`LaneMessage::RelayRequest`] with the lanes whose leaders this node hears.
-    pub(super) fn offer_relay(&self, gateway: Endpoint, outbox: &mut Outbox) {
+    /// Answers [`LaneMessage::RelayRequest`] with the lanes whose leaders answer this node. Hearing one does not
+    /// show that a request would reach it.
+    pub(super) fn offer_relay(&self, now: Timestamp, gateway: Endpoint, outbox: &mut Outbox) {
         let followers = self.iter_members().filter(|member| {
-            !member.is_leader() && !member.is_leaderless() && member.get_leader().is_some()
+            let is_answered = |leader| self.context.wall_clock.has_recent_sample(now, leader);
+            !member.is_leader()
+                && !member.is_leaderless()
+                && member.get_leader().is_some_and(is_answered)
         });
         let leaderships = followers.map(|member| (member.get_lane(), member.get_term())).collect();
         outbox.send_message(gateway, GatewayMessage::RelayOffer { leaderships });

@@ -26,7 +26,7 @@ use crate::searched_ids::SearchedIds;
 use crate::wall_clock::TOLERANCE_MS;
 
 /// A confirmation that takes longer than this has expired.
-const HOLD_TIMEOUT: Duration = Duration::from_millis(TOLERANCE_MS);
+pub(super) const HOLD_TIMEOUT: Duration = Duration::from_millis(TOLERANCE_MS);
 
 pub(super) struct ForwardRequest {
     pub gateway: NodeId,
@@ -74,9 +74,8 @@ impl LaneHost {
         }
         self.context.update_commit_time(now);
         while let Some(&(arrived_at, _)) = self.held_forwards.front() {
-            let wall_clock = &self.context.wall_clock;
-            let may_admit = wall_clock.is_confirmed_since(arrived_at);
-            if !may_admit && wall_clock.has_time() && now < arrived_at + HOLD_TIMEOUT {
+            let may_admit = self.context.confirm_commit_time(now, arrived_at);
+            if !may_admit && self.context.wall_clock.has_time() && now < arrived_at + HOLD_TIMEOUT {
                 return;
             }
             let (_, request) = self.held_forwards.pop_front().expect("the queue has a front");
@@ -194,10 +193,10 @@ impl LaneHost {
             ),
             append_queue_us: convert_to_us(self.measure_append_queue()),
         };
-        self.queue_reply(path, message);
+        self.queue_confirmed_reply(now, path, &request.lanes, message);
     }
 
-    fn queue_reply(&mut self, path: ReplyPath, reply: GatewayMessage) {
+    pub(super) fn queue_reply(&mut self, path: ReplyPath, reply: GatewayMessage) {
         match path.relay {
             Some(_) => self.context.deferred_messages.push(path.route_reply(reply)),
             None => self.gateways.queue_admission_results(path.gateway, reply),

@@ -51,7 +51,8 @@ impl LaneHost {
             Input::Request { session, request: Request::Control { proposal } }
                 if self.operator_sessions.contains_session(session) =>
             {
-                effects.outbox.send_response(session, self.handle_control_request(now, proposal));
+                let response = self.handle_control_request(now, proposal, &mut effects.outbox);
+                effects.outbox.send_response(session, response);
             }
             Input::Request { session, request: Request::ConfirmDisk }
                 if self.operator_sessions.contains_session(session) =>
@@ -112,7 +113,7 @@ impl LaneHost {
                 let request = ForwardRequest { gateway, relay, request_id, lanes, checksum, batch };
                 self.handle_forward(now, request, client_unix_ms, effects);
             }
-            LaneMessage::RelayRequest => self.offer_relay(source, &mut effects.outbox),
+            LaneMessage::RelayRequest => self.offer_relay(now, source, &mut effects.outbox),
             LaneMessage::RelayedResults { gateway, request_id, admission_results, checksum } => {
                 // Without `slack_us`, the gateway takes no sample of its round trip to a leader.
                 let message = GatewayMessage::AdmissionResults {

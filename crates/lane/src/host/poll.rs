@@ -54,6 +54,8 @@ impl RoleCore<Effects> for LaneHost {
             self.poll_between_ticks(now, new_identity, effects);
         }
         self.release_forwards(now, effects);
+        self.release_proposal(now);
+        self.release_unconfirmed_replies(now);
         self.poll_feeds(now, effects);
         let next_tick = self.context.ticks.get_next_tick();
         let deadline = next_tick.min(now + self.context.peers.get_time_to_next_check());
@@ -95,7 +97,7 @@ impl LaneHost {
         order.poll(now, &mut effects.outbox);
         self.poll_links();
         self.context.wall_clock.send_probes(now, &mut effects.outbox);
-        if !self.held_forwards.is_empty() {
+        if !self.held_forwards.is_empty() || self.held_proposal.is_some() {
             self.context.wall_clock.send_confirmation_probes(now, &mut effects.outbox);
         }
         self.poll_maintenance(now, effects);

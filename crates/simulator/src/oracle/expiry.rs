@@ -12,6 +12,9 @@ use crate::RareState;
 
 const DAY_MS: u64 = 86_400_000;
 
+/// A transaction's lane, and whether that had committed its client's policy `business-date` when it was sent.
+type SentLane = (LaneId, bool);
+
 #[derive(Clone)]
 pub(super) struct Horizons {
     /// Indexed by lane.
@@ -21,7 +24,7 @@ pub(super) struct Horizons {
     committed_policies: HashSet<(LaneId, ClientId, IdPolicy)>,
     requested_policies: HashSet<(ClientId, IdPolicy)>,
     /// The unanswered requests since the first of `requested`, by gateway and request ID.
-    forwards: HashMap<(NodeId, u64), (Vec<LaneId>, Batch)>,
+    forwards: HashMap<(NodeId, u64), (Vec<SentLane>, Batch)>,
 }
 
 impl Horizons {
@@ -128,7 +131,10 @@ impl Oracle {
             NodeMessage::Lane(LaneMessage::Forward { request_id, lanes, batch, .. })
                 if source.role == Role::Gateway && !self.horizons.requested.is_empty() =>
             {
-                let request = (lanes.clone(), batch.clone());
+                let lanes = lanes.iter().zip(batch.iter()).map(|(&lane, transaction)| {
+                    (lane, self.has_policy(lane, transaction.client_id, IdPolicy::BusinessDate))
+                });
+                let request = (lanes.collect(), batch.clone());
                 self.horizons.forwards.insert((source.node, *request_id), request);
             }
             NodeMessage::Gateway(GatewayMessage::AdmissionResults {
@@ -138,7 +144,7 @@ impl Oracle {
             }) => {
                 let key = (destination.node, *request_id);
                 let Some((lanes, batch)) = self.horizons.forwards.remove(&key) else { return };
-                for ((lane, transaction), admission_result) in
+                for (((lane, had_policy), transaction), admission_result) in
                     lanes.into_iter().zip(batch.iter()).zip(admission_results)
                 {
                     require!(
@@ -147,7 +153,12 @@ impl Oracle {
                         "expiry",
                         "lane={lane} refuses {transaction:?} as `too_old` above its committed horizon"
                     );
-                    // A deposed leader can lack the policy, so `DateNotAllowed` is checked only in a healthy cluster.
+                    require!(
+                        *admission_result != AdmissionResult::Refused(Refusal::DateNotAllowed)
+                            || !had_policy,
+                        "dates",
+                        "lane={lane} refuses the date of {transaction:?}, which was sent after the commit of its policy"
+                    );
                     if let AdmissionResult::Refused(
                         refusal @ (Refusal::DateRequired | Refusal::DateTooFar),
                     ) = *admission_result

@@ -1038,6 +1038,39 @@ fn crash_of_a_follower_during_the_suspension_of_a_leader_gives_no_early_commit_t
     check_crash_during_suspension(Duration::from_millis(50), Duration::ZERO);
 }
 
+/// The stop is within the tolerance, so the live follower's clock agrees with the early time.
+#[test]
+fn short_suspension_beside_a_crashed_follower_gives_no_early_commit_time() {
+    let (mut cluster, leader, client) = start_with_colocated_gateway(3);
+    let call_count = cluster.iter_calls().count();
+    let [_, live_follower, crashed_follower] = get_members(&cluster);
+    cluster.crash_node(crashed_follower);
+    cluster.run_for(Duration::from_millis(300));
+    cluster.pause_node(live_follower);
+    suspend_machine(&mut cluster, &[leader], Duration::from_millis(1800));
+    cluster.resume_node(live_follower);
+    (0..3).for_each(|_| _ = cluster.submit_transfer(client, LANE));
+    cluster.run_for(Duration::from_secs(3));
+    assert_times_follow_submissions(&mut cluster, call_count);
+}
+
+#[test]
+fn control_record_of_a_suspended_leader_has_no_early_commit_time() {
+    let (mut cluster, leader, others) = start_sole_member();
+    others.iter().for_each(|&node| cluster.pause_node(node));
+    suspend_machine(&mut cluster, &[leader], Duration::from_secs(10));
+    let start_ms = read_true_unix_ms(&cluster);
+    cluster.propose_rule_version(leader, 1, "ledger", 2);
+    cluster.run_for(Duration::from_millis(100));
+    others.iter().for_each(|&node| cluster.resume_node(node));
+    for _ in 0..30 {
+        cluster.run_for(Duration::from_millis(100));
+        cluster.propose_rule_version(leader, 1, "ledger", 2);
+    }
+    let record = cluster.get_order().iter().find(|item| item.id.starts_with(b"control-record"));
+    assert!(record.unwrap().time.unwrap().to_unix_ms() + ERROR_MAX_MS >= start_ms);
+}
+
 /// The gateway's requests wait for the leader, and each is less than 2 s later than the one before.
 #[test]
 fn gateway_that_sends_throughout_a_stop_of_both_clocks_reveals_it() {

@@ -6,7 +6,7 @@ use lanecast_protocol::{
     BusinessDate, ErrorKind, HistoryPolicy, IdPolicy, IdStatus, IdTime, NodeMessage, Refusal,
     ReplicaMessage, Response, SubmitStatus,
 };
-use lanecast_simulator::{CallId, Cluster, Delivery, Load, Topology};
+use lanecast_simulator::{CallId, ClientSetup, Cluster, Delivery, Load, Topology};
 
 use crate::support::*;
 
@@ -82,6 +82,41 @@ fn retry_that_adds_a_date_around_the_commit_of_the_policy_is_ordered_once() {
         duplicate_count += usize::from(expected.is_some());
     }
     assert!(duplicate_count > 0, "no original precedes the policy");
+}
+
+/// The gateway in the first leader's process still reaches it, and no other node does.
+#[test]
+fn deposed_leader_does_not_refuse_the_date_of_an_ordered_id() {
+    let mut cluster = Cluster::start(build_single_lane_topology(), 1);
+    let (leader, client_id) =
+        (cluster.get_leader(LANE), cluster.get_client_id(cluster.get_bank(LANE)));
+    let successor = get_members(&cluster).into_iter().find(|&node| node != leader).unwrap();
+    let [near, far] = [leader, successor].map(|node| {
+        cluster.add_client(ClientSetup {
+            client_id,
+            gateway: Some(node),
+            options: Default::default(),
+        })
+    });
+    cluster.run_for(Duration::from_secs(1));
+    let filter = cluster.add_filter(move |envelope| {
+        let is_cut = (envelope.source.node == leader) != (envelope.destination.node == leader);
+        if is_cut { Delivery::Drop } else { Delivery::Deliver }
+    });
+    let is_leading = |cluster: &Cluster, node| cluster.find_member(node, LANE).unwrap().is_leader();
+    cluster.wait_until(TIMEOUT, "the successor leads", |cluster| is_leading(cluster, successor));
+    cluster.request_date_policy(successor, client_id);
+    cluster.wait_until(TIMEOUT, "the successor commits the policy", |cluster| {
+        let log = cluster.find_member(successor, LANE).unwrap().get_log();
+        log.get_totals().id_expiry.policies.has_policy(client_id, IdPolicy::BusinessDate)
+    });
+    assert!(is_leading(&cluster, leader));
+    let id = cluster.get_id_date().scope_id(b"a");
+    let calls = [far, near].map(|client| cluster.submit_transaction(client, &id, PAYLOAD));
+    cluster.run_for(Duration::from_millis(300));
+    cluster.remove_filter(filter);
+    let positions = calls.map(|call| cluster.wait_for_status(call, TIMEOUT).get_position());
+    assert!(positions[0].is_some() && positions[0] == positions[1], "positions={positions:?}");
 }
 
 #[test]

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use lanecast_client_core::ClientOptions;
 use lanecast_protocol::{ClientId, IdStatus, Response, Role};
-use lanecast_simulator::{ClientHandle, ClientSetup, Cluster, Host, LinkState, Load, Topology};
+use lanecast_simulator::{
+    ClientHandle, ClientSetup, Cluster, Delivery, Host, LinkState, Load, Topology,
+};
 
 use crate::support::*;
 
@@ -174,6 +176,43 @@ fn bank_outside_its_home_region_is_served_with_gateways_in_all_regions() {
     check_bank_outside_home_region(Topology::default(), |cluster| {
         cut_regions(cluster, ["east", "central"])
     });
+}
+
+/// The gateway's own node still hears the leader, and no submission times out through it.
+#[test]
+fn lookups_alone_find_a_relay_that_reaches_the_leader() {
+    for (lane_index, gateway_index) in [(0, 1), (2, 0)] {
+        let mut cluster = Cluster::start(Topology::default(), 1);
+        let lane = cluster.list_lanes()[lane_index];
+        let client_id = cluster.get_client_id(cluster.get_bank(lane));
+        let (leader, gateway) =
+            (cluster.get_leader(lane), cluster.list_nodes_with_role(Role::Gateway)[gateway_index]);
+        let options = ClientOptions::default();
+        let client = cluster.add_client(ClientSetup { client_id, gateway: Some(gateway), options });
+        cut_links(&mut cluster, &[gateway.into()], &[leader.into()]);
+        // The own node's offers arrive first.
+        let filter = cluster.add_filter(move |envelope| {
+            let is_offer = envelope.message.get_name() == "RelayOffer";
+            if is_offer && envelope.source.node != gateway {
+                Delivery::Drop
+            } else {
+                Delivery::Deliver
+            }
+        });
+        cluster.run_for(RECOVERY_TIME_MAX);
+        cluster.remove_filter(filter);
+        cluster.run_for(RECOVERY_TIME_MAX);
+        let session = cluster.open_raw_session(client, gateway);
+        for _ in 0..10 {
+            let id = cluster.generate_id();
+            cluster.send_lookup(session, client_id, &[id]);
+            let response = cluster.wait_for_response(session, TIMEOUT);
+            assert!(
+                matches!(&response, Response::LookUp(statuses) if matches!(statuses[..], [IdStatus::NotSeen { .. }])),
+                "response={response:?}"
+            );
+        }
+    }
 }
 
 /// The gateway still receives the leader's announcements.
