@@ -281,20 +281,40 @@ async fn cold_restore_admits_a_node_that_stopped_early_after_a_restore_of_an_old
     cluster.run_operation("restore --new-epoch").await;
 }
 
+/// Waits until `NODE` has, in every lane, a committed entry that was created after the kill of `killed_name`.
+/// An acknowledgement does not show that, because the killed leader may have closed later rounds.
+async fn wait_until_logs_pass_killed_node(cluster: &TestCluster, killed_name: &str) {
+    let (killed_node, mut members) = (cluster.get_node_id(killed_name), Vec::new());
+    wait_until("other nodes lead all lanes", async || {
+        let [own, other] = [NODE, LANE_NAMES[1]].map(|name| cluster.fetch_members(name));
+        members = [own.await, other.await].concat();
+        members.iter().all(|member| member.leader.is_some_and(|leader| leader != killed_node))
+    })
+    .await;
+    wait_until("each lane commits a later entry", async || {
+        cluster.fetch_members(NODE).await.iter().all(|later| {
+            let mut earlier = members.iter().filter(|member| member.lane == later.lane);
+            earlier.all(|member| member.last_index < later.commit_index)
+        })
+    })
+    .await;
+}
+
 /// The last nodes hold and observe what they would in a first restore without the central region.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn second_cold_restore_of_a_node_reassigns_no_position() {
     let mut cluster = TestCluster::start().await;
     assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "first", 5)).await);
     wait_until_all_ready(&cluster).await;
-    // Every lane then continues from `NODE`.
     cluster.kill_nodes(&LANE_NAMES[2..]).unwrap();
     assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "second", 5)).await);
+    wait_until_logs_pass_killed_node(&cluster, LANE_NAMES[2]).await;
     kill_all_nodes(&mut cluster);
     cluster.wipe_node(LANE_NAMES[1]).unwrap();
     let data_path = cluster.get_directory().get_node_data_path(NODE);
     copy_directory(&data_path, &data_path.with_extension("backup")).await;
-    cluster.run_operation("restore --new-epoch").await;
+    let output = cluster.run_operation("restore --new-epoch").await;
+    assert!(output.contains("lane-west-1 has the latest log of 0 of the lanes"), "{output}");
     for name in [NODE, "lane-central-1", "replica-east-1", "replica-central-1"] {
         cluster.restart_node(name).unwrap();
     }
