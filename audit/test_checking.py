@@ -104,20 +104,20 @@ ORDER = [
 
 def build_later_rows() -> list[Row]:
     """Return rows with holds, with dated IDs of client 2, and with an upgrade."""
-    hold = {"debit": 2, "credit": 1, "hold": 7}
-    reservation = build_payload("reserve", **hold, amount=700, timeout_ms=2500)
+    holds = [{"debit": 2, "credit": 1, "hold": number} for number in (5, 6, 7)]
+    reservations = [build_payload("reserve", **hold, amount=700, timeout_ms=2500) for hold in holds]
     large_transfer = build_payload("transfer", debit=2, credit=1, amount=801)
     control_record = encode_payload({"operation": None})
     rows = [
-        (2, "a@2026-03-31", reservation, "posted"),
+        (2, "a@2026-03-31", reservations[0], "posted"),
         (2, "a@2026-04-01", large_transfer.replace("801", "53"), "overdraft_limit_exceeded"),
-        (1, "post", build_payload("post", **hold, amount=1), "posted"),
-        (2, "b@2026-03-31", reservation, "posted"),
-        (2, "c@2026-03-31", build_payload("void", **hold), "hold_not_expired"),
-        (1, "void", build_payload("void", **hold), "posted"),
-        (2, "d@2026-03-31", reservation.replace("2500", "1000"), "posted"),
-        (1, "late", build_payload("post", **hold, amount=1), "hold_expired"),
-        (0, "timer", build_payload("expire", **hold), "posted"),
+        (1, "post", build_payload("post", **holds[0], amount=1), "posted"),
+        (2, "b@2026-03-31", reservations[1], "posted"),
+        (2, "c@2026-03-31", build_payload("void", **holds[1]), "hold_not_expired"),
+        (1, "void", build_payload("void", **holds[1]), "posted"),
+        (2, "d@2026-03-31", reservations[2].replace("2500", "1000"), "posted"),
+        (1, "late", build_payload("post", **holds[2], amount=1), "hold_expired"),
+        (0, "timer", build_payload("expire", **holds[2]), "posted"),
         (0, "control-record-1", control_record, "control_record"),
         (0, "control-record-2", control_record, "control_record"),
         (2, "e@2026-03-31", large_transfer, "invalid_amount"),
@@ -297,6 +297,9 @@ FALSIFICATIONS: list[tuple[Rule, Falsification]] = [
     (Rule.LEDGER_RESULT, change_entry("order", 9, result="posted")),
     (Rule.LEDGER_RESULT, change_entry("order", 12, result="posted")),
     (Rule.LEDGER_RESULT, change_entry("order", 15, result="posted")),
+    # The payer posts a part, and reuses a number.
+    (Rule.LEDGER_RESULT, change_entry("order", 10, client_id=2)),
+    (Rule.LEDGER_RESULT, change_entry("order", 11, payload=LATER_ROWS[0].payload)),
     (Rule.LEDGER_RESULT, change_entry("order", 16, time_ms=27_199)),
     (Rule.LEDGER_RESULT, change_entry("order", 19, result="overdraft_limit_exceeded")),
     (Rule.BALANCE_VALUE, change_entry("balance_reads", 0, position=21)),
