@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use lanecast_iso20022::{
-    AccountMap, Message, MessageHeader, ReadOptions, write_rejection_report, write_status_report,
+    AccountMap, Message, MessageHeader, ReadOptions, TransferOutcome, write_rejection_report,
+    write_status_report,
 };
 use lanecast_ledger::Operation;
-use lanecast_protocol::Refusal;
+use lanecast_protocol::{Refusal, SubmitStatus};
 
 const PAYMENTS: &[u8] = include_bytes!("../../../examples/iso20022/payments.xml");
 const ACCOUNTS: &[u8] = include_bytes!("../../../examples/iso20022/accounts.csv");
@@ -16,27 +17,36 @@ const ACCOUNTS: &[u8] = include_bytes!("../../../examples/iso20022/accounts.csv"
 pub fn check_file(input: &[u8]) -> bool {
     let (accounts, document) =
         if input.contains(&b'<') { (ACCOUNTS, input) } else { (input, PAYMENTS) };
-    let Ok(map) = AccountMap::read_csv(accounts, None) else { return false };
+    let Ok(map) = AccountMap::read_csv(accounts, &Default::default()) else { return false };
     let header = MessageHeader { id: 0, creation_time: "2026-04-01".parse().unwrap() };
     let options = ReadOptions {
         map: &map,
         encoding: None,
-        now: header.creation_time,
+        file_bytes: None,
+        today: "2026-04-01".parse().unwrap(),
         has_dated_ids: input.len().is_multiple_of(2),
     };
-    let message = Message::read_xml(document, options);
+    let Ok(message) = Message::read_xml(document, options) else { return false };
     let (is_valid, mut report) = (message.list_errors().next().is_none(), Vec::new());
     if is_valid {
-        let mut ids = BTreeSet::new();
-        for posting in message.transfers.iter().map(|transfer| transfer.posting.as_ref().unwrap()) {
-            assert!(ids.insert(&posting.id), "{posting:?} is repeated");
+        let (mut ids, mut outcomes) = (BTreeSet::new(), Vec::new());
+        for transfer in &message.transfers {
+            let id = transfer.build_id(options.has_dated_ids).unwrap();
+            let posting = transfer.build_posting(id.clone()).unwrap();
+            assert!(ids.insert(id.clone()), "{posting:?} is repeated");
+            outcomes.push(TransferOutcome {
+                id,
+                status: SubmitStatus::Unknown,
+                result: None,
+                cause: None,
+            });
             assert_eq!(Refusal::check_sizes(&posting.id, &posting.payload), Ok(()));
             let operation = Operation::decode(&posting.payload).unwrap().0;
             assert!(matches!(operation, Operation::Transfer { amount: 1.., .. }), "{operation:?}");
         }
-        write_status_report(&mut report, header, &message, &[]).unwrap();
+        write_status_report(&mut report, header, &message, &outcomes).unwrap();
     } else {
-        write_rejection_report(&mut report, header, &message).unwrap();
+        write_rejection_report(&mut report, header, &message, None).unwrap();
     }
     roxmltree::Document::parse(str::from_utf8(&report).unwrap()).unwrap();
     is_valid

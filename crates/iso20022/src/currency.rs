@@ -37,11 +37,12 @@ impl fmt::Display for Currency {
 pub(crate) fn parse_decimal(text: &str, exponent: u8) -> Result<u64, String> {
     // The schema's type also allows `+1`, `1.` and `.5`.
     let text = text.strip_prefix('+').unwrap_or(text);
-    let text = match text.split_once('.') {
-        Some((whole, "")) => whole.to_owned(),
-        Some(("", _)) => format!("0{text}"),
-        _ => text.to_owned(),
-    };
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let whole = if whole.is_empty() && !fraction.is_empty() { "0" } else { whole };
+    // Trailing zeros do not change the value, but `2.500` may have a thousands separator.
+    let is_ambiguous = fraction.len() == 3 && (1..=3).contains(&whole.len());
+    let fraction = if is_ambiguous { fraction } else { fraction.trim_end_matches('0') };
+    let text = if fraction.is_empty() { whole.to_owned() } else { format!("{whole}.{fraction}") };
     MajorUnits { decimal_places: exponent, decimal_separator: Some('.') }.parse_amount(&text)
 }
 

@@ -2,18 +2,26 @@
 
 mod account_map;
 mod camt053;
+mod claim;
 mod currency;
+mod fields;
 mod pacs002;
 mod pacs008;
+mod party;
+mod resolution;
 mod transfer;
+mod xml_encoding;
 mod xml_input;
 mod xml_output;
 
 pub use account_map::AccountMap;
 pub use camt053::{BookedEntry, StatementPeriod, StatementWriter};
 pub use currency::Currency;
-pub use pacs002::{TransferOutcome, write_rejection_report, write_status_report};
+pub use pacs002::{
+    TransferOutcome, reject_repeated_payments, write_rejection_report, write_status_report,
+};
 pub use pacs008::{Message, ReadOptions, TRANSFER_COUNT_MAX};
+pub use resolution::{Order, Resolution, ResolutionMode, resolve_transfers};
 pub use transfer::{References, Transfer};
 pub use xml_output::MessageHeader;
 

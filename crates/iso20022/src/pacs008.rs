@@ -1,44 +1,50 @@
 //! Reads and checks a whole `FIToFICstmrCdtTrf` of any version.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::io::Read;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io::{self, Read};
 
-use chrono::{DateTime, NaiveDate};
 use encoding_rs::Encoding;
-use lanecast_ledger::{AccountId, Operation};
-use lanecast_postings::QuotedId;
-use lanecast_protocol::CommitTime;
+use lanecast_ledger::{AccountId, BusinessDate};
 
 use crate::currency::{format_decimal, parse_decimal};
-use crate::transfer::{Fields, TransferContext};
-use crate::xml_input::{XmlHandler, read_document};
+use crate::fields::{Digest, Fields};
+use crate::transfer::TransferContext;
+use crate::xml_input::{FILE_BYTES_MAX, XmlHandler, read_document};
 use crate::xml_output::{NAMESPACE_PREFIX, is_reference};
 use crate::{AccountMap, Currency, FileError, Transfer};
 
 pub const TRANSFER_COUNT_MAX: usize = 1_000_000;
 const ROOT: &str = "FIToFICstmrCdtTrf";
-/// The offset of the time zone in which a date begins first.
-const ZONE_OFFSET_MS_MAX: i64 = 14 * 3_600_000;
+const FIRST_VERSION_ROOT: &str = "pacs.008.001.01";
+/// Elements that show another message in an envelope, whatever their namespace.
+const MESSAGE_ELEMENTS: [&str; 5] = ["GrpHdr", "Assgnmt", "CdtTrfTxInf", "TxInf", "TxInfAndSts"];
 
 #[derive(Clone, Copy)]
 pub struct ReadOptions<'a> {
     pub map: &'a AccountMap,
-    /// The encoding of input without a byte-order mark. The default is UTF-8.
+    /// The encoding of input without a byte-order mark or a declared encoding. The default is UTF-8.
     pub encoding: Option<&'static Encoding>,
-    pub now: CommitTime,
+    /// The size of the input, if it is known.
+    pub file_bytes: Option<u64>,
+    /// The local date.
+    pub today: BusinessDate,
     /// Whether each ID is scoped by its `IntrBkSttlmDt`.
     pub has_dated_ids: bool,
 }
 
 /// A pacs.008, as far as it is readable. Submit it only if [`Message::list_errors`] has none.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Message {
     pub id: Option<String>,
     /// For example, `pacs.008.001.08`.
     pub name: Option<String>,
     pub transfers: Vec<Transfer>,
+    /// Whether the document was read to its end, so that `transfers` lacks none.
+    pub is_complete: bool,
     /// A defect of the whole message, with its ISO 20022 reason code.
     pub(crate) error: Option<(&'static str, FileError)>,
+    pub(crate) today: BusinessDate,
+    pub has_dated_ids: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,10 +59,13 @@ enum Section {
 
 struct MessageReader<'a> {
     map: &'a AccountMap,
-    latest_date: NaiveDate,
-    has_dated_ids: bool,
     message: Message,
-    namespace: String,
+    /// That of the elements within `ROOT`, once one has been read.
+    namespace: Option<String>,
+    /// The line of the envelope's open element, if that is `CpyDplct`.
+    copy_line_number: Option<u64>,
+    /// How many transfers have each `InstrId` and content.
+    instruction_counts: HashMap<Digest, u32>,
     section: Section,
     /// The open elements within `section`, and the length of `path` before each.
     path: String,
@@ -71,15 +80,24 @@ struct MessageReader<'a> {
 }
 
 impl Message {
-    pub fn read_xml(input: impl Read, options: ReadOptions<'_>) -> Message {
-        let latest_time = options.now.to_unix_ms() as i64 + ZONE_OFFSET_MS_MAX;
-        let latest_time = DateTime::from_timestamp_millis(latest_time).expect("it has 44 bits");
+    /// An error means that the input is unreadable, and says nothing about the message.
+    pub fn read_xml(input: impl Read, options: ReadOptions<'_>) -> io::Result<Message> {
+        let ReadOptions { map, encoding, file_bytes, today, has_dated_ids } = options;
+        let (id, name, transfers, error) = (None, None, Vec::new(), None);
         let mut reader = MessageReader {
-            map: options.map,
-            latest_date: latest_time.date_naive(),
-            has_dated_ids: options.has_dated_ids,
-            message: Message::default(),
-            namespace: String::new(),
+            map,
+            message: Message {
+                id,
+                name,
+                transfers,
+                is_complete: false,
+                error,
+                today,
+                has_dated_ids,
+            },
+            namespace: None,
+            copy_line_number: None,
+            instruction_counts: HashMap::new(),
             section: Section::Envelope,
             path: String::new(),
             path_lengths: Vec::new(),
@@ -89,53 +107,92 @@ impl Message {
             sums: BTreeMap::new(),
             amount_count: 0,
         };
-        let error =
-            match (read_document(input, options.encoding, &mut reader), &reader.group_header) {
-                (Err(error), _) => Some(("FF01", error)),
-                (Ok(()), None) => {
-                    let message =
-                        format!("the file has no {ROOT}/GrpHdr of {NAMESPACE_PREFIX}pacs.008");
-                    Some(("FF01", FileError::new(1, message)))
-                }
-                (Ok(()), Some((line_number, header))) => (reader.check_totals(header).err())
-                    .map(|(code, message)| (code, FileError::new(*line_number, message))),
-            };
-        let mut message = Message { error, ..reader.message };
-        message.refuse_repeated_ids();
-        message
+        let outcome = match file_bytes.is_some_and(|bytes| bytes > FILE_BYTES_MAX) {
+            true => Err(FileError::new(1, format!("the file exceeds {FILE_BYTES_MAX} bytes"))),
+            false => read_document(input, encoding, &mut reader)?,
+        };
+        let is_complete = outcome.is_ok();
+        let error = match (outcome, &reader.group_header) {
+            (Err(error), _) => Some(("FF01", error)),
+            (Ok(()), None) => {
+                let message =
+                    format!("the file has no {ROOT}/GrpHdr of {NAMESPACE_PREFIX}pacs.008");
+                Some(("FF01", FileError::new(1, message)))
+            }
+            (Ok(()), Some((line_number, header))) => (reader.check_totals(header).err())
+                .map(|(code, message)| (code, FileError::new(*line_number, message))),
+        };
+        let error = reader.message.error.take().or(error);
+        let mut message = Message { is_complete, error, ..reader.message };
+        message.refuse_repeated_references();
+        Ok(message)
+    }
+
+    /// Returns the defect of the whole message, if it has one.
+    pub fn get_error(&self) -> Option<&FileError> {
+        self.error.as_ref().map(|(_, error)| error)
     }
 
     pub fn list_errors(&self) -> impl Iterator<Item = FileError> {
         let transfer_errors = self.transfers.iter().filter_map(|transfer| {
-            Some(FileError::new(transfer.line_number, transfer.posting.as_ref().err()?))
+            Some(FileError::new(transfer.line_number, transfer.error.as_ref()?))
         });
-        transfer_errors.chain(self.error.iter().map(|(_, error)| error.clone()))
+        transfer_errors.chain(self.get_error().cloned())
     }
 
-    /// Returns the distinct accounts that the valid transfers debit.
+    /// Returns the distinct accounts that the transfers debit, as far as the map has them.
     pub fn list_debit_accounts(&self) -> Vec<AccountId> {
-        let accounts = self.transfers.iter().filter_map(|transfer| {
-            match Operation::decode(&transfer.posting.as_ref().ok()?.payload) {
-                Ok((Operation::Transfer { debit, .. }, _)) => Some(debit),
-                other => unreachable!("{other:?} is not a transfer"),
-            }
-        });
+        let accounts =
+            self.transfers.iter().filter_map(|transfer| transfer.payment.as_ref()?.debit);
         Vec::from_iter(BTreeSet::from_iter(accounts))
     }
 
-    /// The control sums count each of two equal transfers, and the cluster would pay only one.
-    fn refuse_repeated_ids(&mut self) {
-        let mut ids =
-            Vec::from_iter((self.transfers.iter().enumerate()).filter_map(|(index, transfer)| {
-                Some((transfer.posting.as_ref().ok()?.id.as_slice(), index))
-            }));
-        ids.sort_unstable();
-        let repeats = ids.windows(2).filter(|pair| pair[0].0 == pair[1].0).map(|pair| {
-            let (id, line_number) = (QuotedId(pair[0].0), self.transfers[pair[0].1].line_number);
-            (pair[1].1, format!("the transfer on line {line_number} also has the ID {id}"))
-        });
+    /// The control sums count each of two transfers that share a reference, and only one would be paid.
+    fn refuse_repeated_references(&mut self) {
+        let mut references = Vec::new();
+        for (index, transfer) in self.transfers.iter().enumerate() {
+            let Some(payment) = &transfer.payment else { continue };
+            let date = payment.settlement_date.filter(|_| self.has_dated_ids);
+            references.extend(transfer.references.uetr.as_deref().map(|text| (text, None, index)));
+            references.extend(transfer.references.find_local_id().map(|text| (text, date, index)));
+        }
+        references.sort_unstable();
+        let repeats =
+            references.iter().zip(references.iter().skip(1)).filter_map(|(first, second)| {
+                let (text, line_number) = (first.0, self.transfers[first.2].line_number);
+                let is_repeated = (first.0, first.1) == (second.0, second.1);
+                is_repeated.then(|| {
+                    (
+                        second.2,
+                        format!("the transfer on line {line_number} also has the ID {text:?}"),
+                    )
+                })
+            });
         for (index, message) in Vec::from_iter(repeats) {
-            self.transfers[index].posting = Err(message);
+            self.transfers[index].error.get_or_insert(message);
+        }
+    }
+}
+
+/// Returns the name of the pacs.008 whose elements have `namespace`.
+fn find_message_name(namespace: &str) -> Option<&str> {
+    // Some schemes insert their own name before `pacs.008`, or append their own version.
+    namespace
+        .rsplit([':', '/'])
+        .take(2)
+        .find(|text| is_reference(text) && text.contains("pacs.008"))
+}
+
+/// Refuses a message that the ledger must not settle: another party does, or has done.
+fn check_settlement_method(header: &Fields) -> Result<(), String> {
+    match header.find_text("SttlmInf/SttlmMtd") {
+        None | Some("CLRG") => Ok(()),
+        Some("INDA") if !header.has_settlement_account => Ok(()),
+        Some("INDA") => {
+            Err("SttlmAcct is not supported: the account map selects the accounts".to_owned())
+        }
+        Some(method) => {
+            Err(format!("SttlmMtd is {method:?}, and the ledger settles only CLRG and INDA"))
         }
     }
 }
@@ -182,23 +239,62 @@ impl MessageReader<'_> {
         Ok(())
     }
 
-    fn start_envelope_element(&mut self, namespace: &str, name: &str) -> Result<(), String> {
-        // Some schemes insert their own name before `pacs.008`.
-        let message_name = namespace.rsplit([':', '/']).next().filter(|text| is_reference(text));
-        let message_name = message_name.filter(|text| text.contains("pacs.008."));
-        match (name, message_name) {
-            (ROOT, Some(_)) if self.message.name.is_some() => {
-                Err("the file has a second message; submit each in its own file".to_owned())
+    /// Records the first defect after which the transfers are still readable.
+    fn refuse_message(&mut self, line_number: u64, cause: String) {
+        self.message.error.get_or_insert_with(|| ("FF01", FileError::new(line_number, cause)));
+    }
+
+    fn start_envelope_element(
+        &mut self,
+        line_number: u64,
+        namespace: &str,
+        name: &str,
+    ) -> Result<(), String> {
+        let iso_name = namespace.strip_prefix(NAMESPACE_PREFIX);
+        let is_other_message = MESSAGE_ELEMENTS.contains(&name)
+            || find_message_name(namespace).is_none()
+                && (name == "Document" || iso_name.is_some_and(|name| !name.starts_with("head.")));
+        self.copy_line_number = (name == "CpyDplct").then_some(line_number);
+        match name {
+            ROOT | FIRST_VERSION_ROOT if self.namespace.is_some() => {
+                return Err("the file has a second message; submit each in its own file".to_owned());
             }
-            (ROOT, Some(message_name)) => {
+            ROOT | FIRST_VERSION_ROOT => self.section = Section::Root,
+            _ if is_other_message => self.refuse_message(
+                line_number,
+                format!("{name} belongs to another message: its namespace {namespace:?} or its parent is not that of a pacs.008"),
+            ),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn end_envelope_element(&mut self, text: Option<&str>) {
+        if let (Some(line_number), Some(code)) = (self.copy_line_number.take(), text)
+            && code != "DUPL"
+        {
+            self.refuse_message(
+                line_number,
+                format!("CpyDplct is {code:?}: a copy is for information, and is not settled"),
+            );
+        }
+    }
+
+    /// A bulk file has `ROOT` in its own namespace, so the first element within it decides.
+    fn check_namespace(&mut self, namespace: &str, name: &str) -> Result<(), String> {
+        match (&self.namespace, self.section) {
+            (None, _) => {
+                let message_name = find_message_name(namespace).ok_or_else(|| {
+                    format!("{name} has the namespace {namespace:?}, not that of a pacs.008")
+                })?;
                 self.message.name = Some(message_name.to_owned());
-                (self.namespace, self.section) = (namespace.to_owned(), Section::Root);
+                self.namespace = Some(namespace.to_owned());
                 Ok(())
             }
-            (ROOT | "Document", None) => {
-                Err(format!("{name} has the namespace {namespace:?}, not that of a pacs.008"))
-            }
-            _ => Ok(()),
+            (Some(expected), _) if namespace == expected => Ok(()),
+            (_, Section::Supplement) => Ok(()),
+            _ if self.path.contains("SplmtryData") => Ok(()),
+            _ => Err(format!("{name} has the namespace {namespace:?}, unlike GrpHdr")),
         }
     }
 
@@ -211,6 +307,9 @@ impl MessageReader<'_> {
                     return Err(format!("MsgId {id:?} is not 1 to 35 printable characters"));
                 }
                 self.message.id = Some(id.to_owned());
+                if let Err(cause) = check_settlement_method(&fields) {
+                    self.refuse_message(self.line_number, cause);
+                }
                 self.group_header = Some((self.line_number, fields));
             }
             (Section::GroupHeader, Some(_)) => return Err("GrpHdr is repeated".to_owned()),
@@ -223,11 +322,12 @@ impl MessageReader<'_> {
                     *self.sums.entry(currency).or_default() += u128::from(amount);
                     self.amount_count += 1;
                 }
-                let context = TransferContext {
+                let mut context = TransferContext {
                     map: self.map,
                     group_header,
-                    latest_date: self.latest_date,
-                    has_dated_ids: self.has_dated_ids,
+                    today: self.message.today,
+                    has_dated_ids: self.message.has_dated_ids,
+                    instruction_counts: &mut self.instruction_counts,
                 };
                 self.message.transfers.push(context.build_transfer(self.line_number, &fields));
             }
@@ -246,13 +346,9 @@ impl XmlHandler for MessageReader<'_> {
         currency: Option<&str>,
     ) -> Result<(), String> {
         if self.section == Section::Envelope {
-            return self.start_envelope_element(namespace, name);
+            return self.start_envelope_element(line_number, namespace, name);
         }
-        let is_supplement =
-            self.section == Section::Supplement || self.path.contains("SplmtryData");
-        if namespace != self.namespace && !is_supplement {
-            return Err(format!("{name} has the namespace {namespace:?}, unlike {ROOT}"));
-        }
+        self.check_namespace(namespace, name)?;
         if self.section == Section::Root {
             self.line_number = line_number;
             self.section = match name {
@@ -270,7 +366,8 @@ impl XmlHandler for MessageReader<'_> {
 
     fn end_element(&mut self, text: Option<&str>) -> Result<(), String> {
         match (self.section, self.path_lengths.pop()) {
-            (Section::Envelope | Section::Root, _) => self.section = Section::Envelope,
+            (Section::Envelope, _) => self.end_envelope_element(text),
+            (Section::Root, _) => self.section = Section::Envelope,
             (_, None) => self.finish_section()?,
             (_, Some(length)) => {
                 self.fields.add_text(&self.path, text)?;

@@ -1,121 +1,18 @@
-//! Turns the fields of one `CdtTrfTxInf` into a posting.
+//! Turns the fields of one `CdtTrfTxInf` into a payment.
 
-use chrono::NaiveDate;
+use std::collections::HashMap;
+
 use lanecast_ledger::{AccountId, BusinessDate, Operation};
 use lanecast_postings::Posting;
 use serde::Serialize;
 
+use crate::AccountMap;
+use crate::fields::{Digest, Fields, compute_digest};
+use crate::party::resolve_party;
 use crate::xml_output::{is_reference, is_uetr};
-use crate::{AccountMap, Currency};
 
-/// The limit on the text of one field. The parts of a remittance text count together.
-const FIELD_BYTES_MAX: usize = 16 << 10;
-
-/// The paths that are read, below `GrpHdr` or `CdtTrfTxInf`. `@` stands for the attribute `Ccy`.
-const PATHS: &[&str] = &[
-    "MsgId",
-    "NbOfTxs",
-    "CtrlSum",
-    "TtlIntrBkSttlmAmt",
-    "TtlIntrBkSttlmAmt@",
-    "IntrBkSttlmDt",
-    "IntrBkSttlmAmt",
-    "IntrBkSttlmAmt@",
-    "PmtId/InstrId",
-    "PmtId/EndToEndId",
-    "PmtId/TxId",
-    "PmtId/UETR",
-    "Dbtr/Nm",
-    "DbtrAcct/Id/IBAN",
-    "DbtrAcct/Id/Othr/Id",
-    "DbtrAgt/FinInstnId/BICFI",
-    "DbtrAgt/FinInstnId/BIC",
-    "DbtrAgt/FinInstnId/ClrSysMmbId/MmbId",
-    "Cdtr/Nm",
-    "CdtrAcct/Id/IBAN",
-    "CdtrAcct/Id/Othr/Id",
-    "CdtrAgt/FinInstnId/BICFI",
-    "CdtrAgt/FinInstnId/BIC",
-    "CdtrAgt/FinInstnId/ClrSysMmbId/MmbId",
-    "RmtInf/Ustrd",
-    "RmtInf/Strd/CdtrRefInf/Ref",
-];
-
-/// The texts of those of `PATHS` that one element has.
-#[derive(Default)]
-pub(crate) struct Fields(Vec<(&'static str, String)>);
-
-impl Fields {
-    /// Ignores any other `path`. `text` is `None` if the element has children.
-    pub fn add_text(&mut self, path: &str, text: Option<&str>) -> Result<(), String> {
-        let Some(&path) = PATHS.iter().find(|&&known| known == path) else { return Ok(()) };
-        let text = text.ok_or_else(|| format!("{path} has a child element"))?;
-        match self.0.iter_mut().find(|field| field.0 == path) {
-            Some((_, lines)) if path.starts_with("RmtInf") => lines.extend(["\n", text]),
-            Some(_) => return Err(format!("{path} is repeated")),
-            None => self.0.push((path, text.to_owned())),
-        }
-        match self.find_text(path).map_or(0, str::len) > FIELD_BYTES_MAX {
-            true => Err(format!("{path} exceeds {FIELD_BYTES_MAX} bytes")),
-            false => Ok(()),
-        }
-    }
-
-    /// An empty element counts as absent.
-    pub fn find_text(&self, path: &str) -> Option<&str> {
-        self.find_nested_text("", path)
-    }
-
-    fn find_nested_text(&self, prefix: &str, suffix: &str) -> Option<&str> {
-        let field = self.0.iter().find(|field| field.0.strip_prefix(prefix) == Some(suffix))?;
-        Some(field.1.as_str()).filter(|text| !text.is_empty())
-    }
-
-    pub fn get_text(&self, path: &str) -> Result<&str, String> {
-        self.find_text(path).ok_or_else(|| format!("{path} is missing"))
-    }
-
-    /// Returns the minor units and the currency of the element `name`.
-    pub fn parse_amount(&self, name: &str) -> Result<(u64, Currency), String> {
-        let text = self.get_text(name)?;
-        let code = self.find_nested_text(name, "@").ok_or_else(|| format!("{name} has no Ccy"))?;
-        let currency: Currency = code.parse()?;
-        Ok((currency.parse_amount(name, text)?, currency))
-    }
-
-    /// `party` is `Dbtr` or `Cdtr`.
-    fn find_party_account(&self, party: &str) -> Option<&str> {
-        let suffixes = ["Acct/Id/IBAN", "Acct/Id/Othr/Id"];
-        suffixes.into_iter().find_map(|suffix| self.find_nested_text(party, suffix))
-    }
-
-    /// Returns the account of the first identifier of `party` that `map` has: that of its account, and
-    /// then those of its agent.
-    fn resolve_party(
-        &self,
-        party: &str,
-        currency: Currency,
-        map: &AccountMap,
-    ) -> Result<AccountId, String> {
-        let find_text = |suffix| self.find_nested_text(party, suffix);
-        let agent_suffixes =
-            ["Agt/FinInstnId/BICFI", "Agt/FinInstnId/BIC", "Agt/FinInstnId/ClrSysMmbId/MmbId"];
-        let agents = agent_suffixes.into_iter().filter_map(find_text);
-        // Unlike an IBAN, a proprietary number is unique only within its agent.
-        let numbers = (agents.clone())
-            .filter_map(|agent| Some(format!("{agent}/{}", find_text("Acct/Id/Othr/Id")?)));
-        let iban = find_text("Acct/Id/IBAN").map(String::from);
-        let mut identifiers = iban.into_iter().chain(numbers).chain(agents.map(String::from));
-        let message = {
-            let identifiers = identifiers.clone();
-            move || {
-                let identifiers = Vec::from_iter(identifiers);
-                format!("the account map has no {currency} account for {party}: {identifiers:?}")
-            }
-        };
-        identifiers.find_map(|text| map.find_account(&text, currency)).ok_or_else(message)
-    }
-}
+/// The longest `IntrBkSttlmDt` that is copied into a memo, even if it is invalid.
+const DATE_BYTES_MAX: usize = 32;
 
 /// The valid identifiers of a `PmtId`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -126,12 +23,69 @@ pub struct References {
     pub uetr: Option<Box<str>>,
 }
 
+impl References {
+    /// Returns the ID of a transfer that is not a resend. A customer chooses `EndToEndId`, so it need not be unique.
+    pub fn find_id(&self) -> Option<&str> {
+        self.uetr.as_deref().or(self.find_local_id())
+    }
+
+    /// Returns the `TxId`, or the `InstrId` if that is the only reference.
+    pub(crate) fn find_local_id(&self) -> Option<&str> {
+        self.transaction_id
+            .as_deref()
+            .or(self.instruction_id.as_deref().filter(|_| self.uetr.is_none()))
+    }
+}
+
 /// One `CdtTrfTxInf`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transfer {
     pub line_number: u64,
     pub references: References,
-    pub posting: Result<Posting, String>,
+    /// Why it must not be paid.
+    pub error: Option<String>,
+    /// Present also after most errors, since another map or release may have accepted the transfer.
+    pub(crate) payment: Option<Payment>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Payment {
+    pub debit: Option<AccountId>,
+    pub credit: Option<AccountId>,
+    pub amount: u64,
+    pub memo: Box<[u8]>,
+    pub settlement_date: Option<BusinessDate>,
+    /// Of all that describes the payment. It depends on neither the references, the date nor the map.
+    pub content_digest: Digest,
+    /// Of the amount, and the memo without its date.
+    pub memo_digest: Digest,
+    /// Of `MsgId`, `InstrId`, the content, and the number of earlier transfers that have the same.
+    pub instruction_digest: Option<Digest>,
+}
+
+impl Transfer {
+    /// Returns the ID that it has unless it is a resend, or `None` if it is unrecognizable.
+    pub fn build_id(&self, has_dated_ids: bool) -> Option<Vec<u8>> {
+        let date = self.payment.as_ref()?.settlement_date.filter(|_| has_dated_ids);
+        Some(scope_id(date, self.references.find_id()?))
+    }
+
+    /// Returns the posting that pays this transfer under `id`, unless it has an error.
+    pub fn build_posting(&self, id: Vec<u8>) -> Option<Posting> {
+        self.payment.as_ref().filter(|_| self.error.is_none())?.build_posting(id)?.ok()
+    }
+}
+
+pub(crate) fn scope_id(date: Option<BusinessDate>, text: &str) -> Vec<u8> {
+    date.map_or_else(|| text.into(), |date| date.scope_id(text.as_bytes()))
+}
+
+impl Payment {
+    fn build_posting(&self, id: Vec<u8>) -> Option<Result<Posting, String>> {
+        let operation =
+            Operation::Transfer { debit: self.debit?, credit: self.credit?, amount: self.amount };
+        Some(Posting::new(id, &operation, &self.memo).map_err(|error| error.message))
+    }
 }
 
 /// What the creditor's bank needs to book the payment. A file that is submitted again must give the
@@ -159,12 +113,13 @@ struct Memo<'a> {
 pub(crate) struct TransferContext<'a> {
     pub map: &'a AccountMap,
     pub group_header: &'a Fields,
-    pub latest_date: NaiveDate,
+    pub today: BusinessDate,
     pub has_dated_ids: bool,
+    pub instruction_counts: &'a mut HashMap<Digest, u32>,
 }
 
 impl TransferContext<'_> {
-    pub fn build_transfer(&self, line_number: u64, fields: &Fields) -> Transfer {
+    pub fn build_transfer(&mut self, line_number: u64, fields: &Fields) -> Transfer {
         let mut error = None;
         let mut read_reference = |path, is_valid: fn(&str) -> bool, form| {
             let text = fields.find_text(path)?;
@@ -182,36 +137,44 @@ impl TransferContext<'_> {
             transaction_id: read_reference("PmtId/TxId", is_reference, form),
             uetr: read_reference("PmtId/UETR", is_uetr, "a version 4 UUID"),
         };
-        let posting = error.map_or_else(|| self.build_posting(&references, fields), Err);
-        let posting = posting.map_err(|cause| crate::FileError::new(line_number, cause).message);
-        Transfer { line_number, references, posting }
+        let mut errors = Vec::from_iter(error);
+        let payment = self.build_payment(&references, fields, &mut errors);
+        let payment = payment.map_err(|error| errors.push(error)).ok();
+        let error = errors.first().map(|cause| crate::FileError::new(line_number, cause).message);
+        Transfer { line_number, references, error, payment }
     }
 
-    fn build_posting(&self, references: &References, fields: &Fields) -> Result<Posting, String> {
-        // A customer chooses `EndToEndId`, so it need not be unique.
-        let References { uetr, transaction_id, instruction_id, .. } = references;
-        let id = [uetr, transaction_id, instruction_id].into_iter().find_map(Option::as_deref);
-        let id = id.ok_or("PmtId has no UETR, TxId or InstrId")?;
+    /// Appends to `errors` those that leave the payment recognizable.
+    fn build_payment(
+        &mut self,
+        references: &References,
+        fields: &Fields,
+        errors: &mut Vec<String>,
+    ) -> Result<Payment, String> {
+        let id = references.find_id().ok_or("PmtId has no UETR, TxId or InstrId")?;
         let (amount, currency) = fields.parse_amount("IntrBkSttlmAmt")?;
         if amount == 0 {
             return Err("IntrBkSttlmAmt is 0".to_owned());
         }
-        let debit = fields.resolve_party("Dbtr", currency, self.map)?;
-        let credit = fields.resolve_party("Cdtr", currency, self.map)?;
-        let settlement_date = [fields, self.group_header]
+        let [debit, credit] = ["Dbtr", "Cdtr"].map(|party| {
+            resolve_party(fields, party, currency, self.map)
+                .map_err(|error| errors.push(error))
+                .ok()
+        });
+        let date_text = [fields, self.group_header]
             .into_iter()
             .find_map(|part| part.find_text("IntrBkSttlmDt"));
-        settlement_date.map_or(Ok(()), |date| self.check_date(date))?;
-        let id = match (self.has_dated_ids, settlement_date) {
-            (false, _) => id.into(),
-            (true, None) => return Err("IntrBkSttlmDt is missing, and --dated-ids needs it".into()),
-            (true, Some(text)) => (text[..10].parse::<BusinessDate>())
-                .map_err(|error| format!("IntrBkSttlmDt: {error}"))?
-                .scope_id(id.as_bytes()),
-        };
+        let settlement_date = date_text.map(|text| self.parse_date(text, errors)).transpose()?;
+        if self.has_dated_ids && settlement_date.is_none() {
+            return Err("IntrBkSttlmDt is missing, and --dated-ids needs it".into());
+        }
+        let mut time_paths = ["SttlmTmReq/FrTm", "SttlmTmReq/RjctTm"].into_iter();
+        if let Some(path) = time_paths.find(|path| fields.find_text(path).is_some()) {
+            errors.push(format!("{path} is not supported: the ledger settles at once"));
+        }
         let memo = Memo {
             end_to_end_id: references.end_to_end_id.as_deref(),
-            settlement_date,
+            settlement_date: None,
             debtor: fields.find_text("Dbtr/Nm"),
             debtor_account: fields.find_party_account("Dbtr"),
             creditor: fields.find_text("Cdtr/Nm"),
@@ -219,19 +182,62 @@ impl TransferContext<'_> {
             remittance: fields.find_text("RmtInf/Ustrd"),
             creditor_reference: fields.find_text("RmtInf/Strd/CdtrRefInf/Ref"),
         };
-        let memo = serde_json::to_vec(&memo).expect("a memo has only strings");
-        Posting::new(id, &Operation::Transfer { debit, credit, amount }, &memo)
-            .map_err(|error| error.message)
+        let encode_memo =
+            |memo: &Memo<'_>| serde_json::to_vec(memo).expect("a memo has only strings");
+        let memo_digest = compute_digest(&[&amount.to_le_bytes(), &encode_memo(&memo)]);
+        let memo = encode_memo(&Memo { settlement_date: date_text, ..memo }).into();
+        let content_digest = fields.compute_content_digest(amount, currency);
+        let instruction_digest = (references.instruction_id.as_deref())
+            .map(|instruction_id| self.compute_instruction_digest(instruction_id, content_digest));
+        let payment = Payment {
+            debit,
+            credit,
+            amount,
+            memo,
+            settlement_date,
+            content_digest,
+            memo_digest,
+            instruction_digest,
+        };
+        payment.build_posting(id.into()).transpose()?;
+        Ok(payment)
     }
 
-    fn check_date(&self, text: &str) -> Result<(), String> {
+    fn compute_instruction_digest(
+        &mut self,
+        instruction_id: &str,
+        content_digest: Digest,
+    ) -> Digest {
+        let message_id = self.group_header.find_text("MsgId").unwrap_or_default();
+        let digest =
+            compute_digest(&[message_id.as_bytes(), instruction_id.as_bytes(), &content_digest]);
+        let count = self.instruction_counts.entry(digest).or_default();
+        *count += 1;
+        compute_digest(&[&digest, &count.to_le_bytes()])
+    }
+
+    fn parse_date(&self, text: &str, errors: &mut Vec<String>) -> Result<BusinessDate, String> {
+        let describe_error = || {
+            let excerpt = &text[..text.floor_char_boundary(DATE_BYTES_MAX)];
+            format!("IntrBkSttlmDt {excerpt:?} is not YYYY-MM-DD")
+        };
+        let parts = text.split_at_checked(10).filter(|_| text.len() <= DATE_BYTES_MAX);
+        let (date, zone) = parts.ok_or_else(describe_error)?;
+        let date: BusinessDate = date.parse().map_err(|_| describe_error())?;
         // An `xs:date` may end with a time zone.
-        match NaiveDate::parse_and_remainder(text, "%Y-%m-%d") {
-            Ok((date, zone)) if text.len() - zone.len() == 10 && date <= self.latest_date => Ok(()),
-            Ok((date, _)) if date > self.latest_date => Err(format!(
-                "IntrBkSttlmDt {date} is in the future, and the ledger settles at once"
-            )),
-            _ => Err(format!("IntrBkSttlmDt {text:?} is not YYYY-MM-DD")),
+        let is_zone_valid = matches!(
+            zone.as_bytes(),
+            [] | [b'Z'] | [b'+' | b'-', b'0' | b'1', b'0'..=b'9', b':', b'0'..=b'5', b'0'..=b'9']
+        );
+        if !is_zone_valid {
+            errors.push(describe_error());
+        } else if date > self.today {
+            errors.push(format!(
+                "IntrBkSttlmDt {date} is in the future, and the ledger settles at once; it is {} in the time zone \
+                 of this command (TZ)",
+                self.today
+            ));
         }
+        Ok(date)
     }
 }

@@ -3,7 +3,7 @@
 
 use std::io::{self, BufRead, BufReader, Read};
 
-use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE};
+use encoding_rs::Encoding;
 use lanecast_postings::TextDecoder;
 use quick_xml::escape::resolve_xml_entity;
 use quick_xml::events::{BytesRef, BytesStart, Event};
@@ -11,9 +11,10 @@ use quick_xml::name::ResolveResult;
 use quick_xml::{NsReader, XmlVersion};
 
 use crate::FileError;
+use crate::xml_encoding::{DECLARATION_BYTES_MAX, select_encoding};
 use crate::xml_output::is_xml_character;
 
-const FILE_BYTES_MAX: u64 = 2 << 30;
+pub(crate) const FILE_BYTES_MAX: u64 = 2 << 30;
 /// The limit on one tag, text or comment.
 const TOKEN_BYTES_MAX: usize = 64 << 10;
 const DEPTH_MAX: usize = 32;
@@ -24,6 +25,8 @@ struct LimitedInput<R> {
     line_number: u64,
     file_bytes: u64,
     token_bytes: usize,
+    /// The failure of `input`, which says nothing about the document.
+    read_error: Option<io::Error>,
 }
 
 impl<R: Read> Read for LimitedInput<R> {
@@ -42,7 +45,12 @@ impl<R: Read> BufRead for LimitedInput<R> {
         if self.token_bytes > TOKEN_BYTES_MAX {
             return Err(io::Error::other(format!("a tag or text exceeds {TOKEN_BYTES_MAX} bytes")));
         }
-        let buffer = self.input.fill_buf()?;
+        let buffer = match self.input.fill_buf() {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => {
+                return Err(self.read_error.insert(error).kind().into());
+            }
+            buffer => buffer?,
+        };
         Ok(&buffer[..buffer.len().min(TOKEN_BYTES_MAX + 1 - self.token_bytes)])
     }
 
@@ -72,7 +80,6 @@ pub(crate) trait XmlHandler {
 
 struct DocumentReader<'a, H> {
     handler: &'a mut H,
-    has_explicit_encoding: bool,
     depth: usize,
     has_root: bool,
     /// Whether the open element has no child so far.
@@ -80,43 +87,52 @@ struct DocumentReader<'a, H> {
     text: String,
 }
 
-/// `encoding` is that of input without a byte-order mark. The default is UTF-8.
+/// `encoding` is that of input without a byte-order mark or a declared encoding. The inner error is a defect of
+/// the document. After the outer one, the document may be valid.
 pub(crate) fn read_document(
-    input: impl Read,
+    mut input: impl Read,
     encoding: Option<&'static Encoding>,
     handler: &mut impl XmlHandler,
-) -> Result<(), FileError> {
-    let input = TextDecoder::open_buffered(input, encoding.unwrap_or(UTF_8).new_decoder());
+) -> io::Result<Result<(), FileError>> {
+    let mut prefix = Vec::new();
+    input.by_ref().take(DECLARATION_BYTES_MAX).read_to_end(&mut prefix)?;
+    let selected = select_encoding(&prefix, encoding)?;
+    let input = TextDecoder::open_buffered(prefix.as_slice().chain(input), selected.new_decoder());
     let mut parser = NsReader::from_reader(LimitedInput {
         input,
         line_number: 1,
         file_bytes: 0,
         token_bytes: 0,
+        read_error: None,
     });
     parser.config_mut().expand_empty_elements = true;
-    let mut reader = DocumentReader {
-        handler,
-        has_explicit_encoding: encoding.is_some(),
-        depth: 0,
-        has_root: false,
-        is_leaf: false,
-        text: String::new(),
-    };
+    let mut reader =
+        DocumentReader { handler, depth: 0, has_root: false, is_leaf: false, text: String::new() };
     let mut buffer = Vec::new();
     loop {
         buffer.clear();
         parser.get_mut().token_bytes = 0;
         let line_number = parser.get_mut().line_number;
         let outcome = match parser.read_resolved_event_into(&mut buffer) {
-            Ok((_, Event::Eof)) if reader.has_root && reader.depth == 0 => return Ok(()),
+            Ok((_, Event::Eof)) if reader.has_root && reader.depth == 0 => return Ok(Ok(())),
             Ok((namespace, event)) => reader.handle_event(line_number, namespace, event),
-            Err(quick_xml::Error::Encoding(_)) => Err(
-                "the text is not UTF-8; save the file as UTF-8, or name its encoding with --encoding"
-                    .to_owned(),
-            ),
+            Err(quick_xml::Error::Encoding(_)) => {
+                let message = format!(
+                    "the text is not {}; declare the file's encoding in <?xml encoding=\"...\"?>, or save \
+                     it as UTF-8",
+                    selected.name()
+                );
+                if encoding.is_some_and(|named| named != selected) {
+                    return Err(io::Error::other(FileError::new(line_number, message)));
+                }
+                Err(message)
+            }
             Err(error) => Err(error.to_string()),
         };
-        outcome.map_err(|message| FileError::new(line_number, message))?;
+        if let Err(message) = outcome {
+            let defect = FileError::new(line_number, message);
+            return parser.into_inner().read_error.map_or(Ok(Err(defect)), Err);
+        }
     }
 }
 
@@ -137,23 +153,10 @@ impl<H: XmlHandler> DocumentReader<'_, H> {
             Event::Text(text) => self.append_text(&text.xml10_content()),
             Event::CData(text) => self.append_text(&text.xml10_content()),
             Event::GeneralRef(reference) => self.append_text(&resolve_reference(&reference)?),
-            Event::Decl(declaration) => match declaration.encoding() {
-                Some(label) => self.check_encoding(&label.map_err(|error| error.to_string())?),
-                None => Ok(()),
-            },
             Event::DocType(_) => Err("a DOCTYPE is refused: it can define entities".to_owned()),
             Event::Eof => Err("the file ends before its root element does".to_owned()),
-            Event::Comment(_) | Event::PI(_) => Ok(()),
+            Event::Decl(_) | Event::Comment(_) | Event::PI(_) => Ok(()),
             Event::Empty(_) => unreachable!("empty elements are expanded"),
-        }
-    }
-
-    fn check_encoding(&self, label: &str) -> Result<(), String> {
-        let encoding = Encoding::for_label(label.as_bytes());
-        let is_unicode = encoding.is_some_and(|known| [UTF_8, UTF_16LE, UTF_16BE].contains(&known));
-        match is_unicode || self.has_explicit_encoding {
-            true => Ok(()),
-            false => Err(format!("the encoding {label:?} is not UTF-8; name it with --encoding")),
         }
     }
 

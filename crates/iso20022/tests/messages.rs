@@ -4,6 +4,7 @@ use std::io::{self, Read};
 
 use lanecast_iso20022::*;
 use lanecast_ledger::{AccountId, Operation, Rejection};
+use lanecast_postings::{Encoding, Posting};
 use lanecast_protocol::{CommitTime, Position, Refusal, ResultCode, SubmitStatus};
 
 const PAYMENTS: &str = include_str!("../../../examples/iso20022/payments.xml");
@@ -22,12 +23,26 @@ fn build_header() -> MessageHeader {
 }
 
 fn build_map() -> AccountMap {
-    AccountMap::read_csv(format!("{ACCOUNTS}{OTHER_ACCOUNTS}").as_bytes(), None).unwrap()
+    read_map(format!("{ACCOUNTS}{OTHER_ACCOUNTS}")).unwrap()
+}
+
+fn read_map(bytes: impl AsRef<[u8]>) -> Result<AccountMap, String> {
+    AccountMap::read_csv(bytes.as_ref(), &Default::default()).map_err(|error| error.to_string())
+}
+
+fn build_options(map: &AccountMap) -> ReadOptions<'_> {
+    let today = "2026-03-31".parse().unwrap();
+    ReadOptions { map, encoding: None, file_bytes: None, today, has_dated_ids: false }
+}
+
+fn list_postings(message: &Message) -> Vec<Posting> {
+    assert_eq!(format_errors(message), "");
+    let build_posting = |transfer: &Transfer| transfer.build_posting(transfer.build_id(false)?);
+    message.transfers.iter().map(|transfer| build_posting(transfer).unwrap()).collect()
 }
 
 fn read_with_map(input: impl Read, map: &AccountMap) -> Message {
-    let now = build_header().creation_time;
-    Message::read_xml(input, ReadOptions { map, encoding: None, now, has_dated_ids: false })
+    Message::read_xml(input, build_options(map)).unwrap()
 }
 
 /// Reads the example after replacing each text with another.
@@ -45,8 +60,7 @@ fn format_errors(message: &Message) -> String {
 
 /// Returns the debit, credit and amount of each transfer.
 fn list_legs(message: &Message) -> Vec<[u64; 3]> {
-    assert_eq!(format_errors(message), "");
-    let postings = message.transfers.iter().map(|transfer| transfer.posting.as_ref().unwrap());
+    let postings = list_postings(message).into_iter();
     Vec::from_iter(postings.map(|posting| match Operation::decode(&posting.payload).unwrap().0 {
         Operation::Transfer { debit, credit, amount } => [debit.0, credit.0, amount],
         other => panic!("{other:?} is not a transfer"),
@@ -65,7 +79,7 @@ fn find_texts(document: &[u8], name: &str) -> Vec<String> {
 fn ids_and_payloads_are_stable() {
     let message = read_variant(&[]);
     assert_eq!(list_legs(&message), [[10, 21, 250], [10, 20, 90_000]]);
-    let [first, second] = [0, 1].map(|index| message.transfers[index].posting.clone().unwrap());
+    let [first, second] = list_postings(&message).try_into().unwrap();
     assert_eq!(first.id, b"pay-1");
     assert_eq!(second.id, b"3f2b8c1e-5a47-4d09-9b6e-7c1d2e8f4a30");
     assert_eq!(
@@ -91,11 +105,25 @@ fn equivalent_documents_give_equal_transfers() {
         &[("001.08", "001.02"), ("BICFI", "BIC")],
         &[(">2.50<", "> +2<!-- x -->.<![CDATA[5]]> <"), ("é &amp;", "&#xe9; &#38;")],
         &[(">900<", ">900.<"), ("902.5<", "902.50000<"), ("3f2b8c1e", "3F2B8C1E")],
-        &[("</CdtTrfTxInf>", supplement)],
+        &[(">900<", ">900.00000<"), (">2.50<", ">2.5000<"), ("CLRG", "INDA")],
+        &[("001.08", "001.01"), ("FIToFICstmrCdtTrf", "pacs.008.001.01"), ("BICFI", "BIC")],
+        &[
+            ("<Document xmlns=", "<f:Bulk xmlns:f=\"urn:x\" xmlns="),
+            ("</Document", "</f:Bulk"),
+            ("FIToFI", "f:FIToFI"),
+        ],
+        &[(
+            "urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08",
+            "https://example.org/pi/pacs.008/1.13",
+        )],
+        &[("<FIToFI", "<AppHdr><CpyDplct>DUPL</CpyDplct></AppHdr><FIToFI")],
+        &[("UTF-8", "US-ASCII")],
     ] {
         let message = read_variant(replacements);
         assert_eq!((format_errors(&message).as_str(), &message.transfers), ("", &expected));
     }
+    let supplemented = read_variant(&[("</CdtTrfTxInf>", supplement)]);
+    assert_eq!(list_postings(&supplemented), list_postings(&read_variant(&[])));
     let text = format!("\u{feff}{}", PAYMENTS.replace("UTF-8", "UTF-16"));
     let bytes = Vec::from_iter(text.encode_utf16().flat_map(u16::to_be_bytes));
     assert_eq!(read_with_map(&bytes[..], &build_map()).transfers, expected);
@@ -160,13 +188,44 @@ fn each_defect_is_named() {
         ("</Document>", "<FIToFICstmrCdtTrf/></Document>", "second message"),
         ("pacs.008", "pain.001", "not that of a pacs.008"),
         ("<CdtrAcct>", "<CdtrAcct xmlns=\"urn:x\">", "CdtrAcct has the namespace"),
-        ("UTF-8", "ISO-8859-1", "--encoding"),
+        (
+            "M02606",
+            "M02660",
+            "line 13: CdtrAcct/Id/IBAN \"FR1420041010050500013M02660\" has a wrong",
+        ),
+        ("DE8937", "DE8973", "DbtrAcct/Id/IBAN"),
+        ("Dt>2026-03-31", "Dt>2026-03-311", "is not YYYY-MM-DD"),
+        ("Dt>2026-03-31", &format!("Dt>2026-03-31{}", "1".repeat(16_000)), "is not YYYY-MM-DD"),
+        (uetr, &format!("<TxId>pay-1</TxId>{uetr}"), "also has the ID \"pay-1\""),
+        ("CLRG", "COVE", "line 4: SttlmMtd is \"COVE\""),
+        ("CLRG", "INGA", "SttlmMtd is \"INGA\""),
+        (
+            "CLRG</SttlmMtd>",
+            "INDA</SttlmMtd><SttlmAcct><Id/></SttlmAcct>",
+            "SttlmAcct is not supported",
+        ),
+        (
+            "<ChrgBr>",
+            "<SttlmTmReq><FrTm>23:00:00</FrTm></SttlmTmReq><ChrgBr>",
+            "FrTm is not supported",
+        ),
+        ("<FIToFI", "<AppHdr><CpyDplct>COPY</CpyDplct></AppHdr><FIToFI", "CpyDplct is \"COPY\""),
+        (
+            "</Document>",
+            "<PmtRtr><GrpHdr/></PmtRtr></Document>",
+            "GrpHdr belongs to another message",
+        ),
+        (
+            "</Document>",
+            "<a xmlns=\"urn:iso:std:iso:20022:tech:xsd:camt.056.001.08\"/></Document>",
+            "another message",
+        ),
     ] {
         let message = read_variant(&[(old, new)]);
         let errors = format_errors(&message);
         assert!(errors.contains(expected), "expected {expected:?} in {errors:?}");
         let mut report = Vec::new();
-        write_rejection_report(&mut report, build_header(), &message).unwrap();
+        write_rejection_report(&mut report, build_header(), &message, Some(&[None, None])).unwrap();
         assert_eq!(find_texts(&report, "GrpSts"), ["RJCT"]);
         assert!(find_texts(&report, "AddtlInf").iter().all(|text| text.chars().count() <= 105));
     }
@@ -189,7 +248,7 @@ fn truncated_and_endless_inputs_are_refused() {
 fn account_maps_are_read_as_saved_or_refused() {
     let saved = "\u{feff}Members\r\n\r\nName;Currency;Account;Identifier\r\nA; eur ;10;aaaadeffxxx\r\n\
         ;;;\r\nB;EUR;20;\"BBBBFRPP\"";
-    let map = AccountMap::read_csv(saved.as_bytes(), None).unwrap();
+    let map = read_map(saved).unwrap();
     assert_eq!(
         list_legs(&read_with_map(PAYMENTS.as_bytes(), &map)),
         [[10, 20, 250], [10, 20, 90_000]]
@@ -199,13 +258,137 @@ fn account_maps_are_read_as_saved_or_refused() {
         ("X,10,USD", "line 6: account 10 has both EUR and USD"),
         ("X,1.2E+17,EUR", "not an unsigned 64-bit integer"),
         ("X,1,000,EUR", "the row has 4 cells"),
-        ("X,1,\"EUR\nY,2,EUR", "line break"),
+        ("X,1,\"EUR\nY,2,EUR", "no valid closing quote"),
+        ("X,1,\"EUR\nY,2,EUR\"", "line break"),
+        ("X,4000123412341230,EUR", "rounded to 15 digits"),
+        ("'FR1420041010050500013M02606,1,EUR", "a formula or quoted text"),
+        ("=\"021000021\",1,EUR", "a formula or quoted text"),
+        ("FR1420041010050500013M02660,1,EUR", "wrong check digits"),
+        (&",".repeat(300_000), "more than 262144 bytes"),
     ] {
-        let error = AccountMap::read_csv(format!("{ACCOUNTS}\n{row}\n").as_bytes(), None);
-        let error = error.unwrap_err().to_string();
+        let error = read_map(format!("{ACCOUNTS}\n{row}\n")).unwrap_err();
         assert!(error.contains(expected), "expected {expected:?} in {error:?}");
     }
-    assert!(AccountMap::read_csv(&b"A,1,EUR\n"[..], None).is_err());
+    assert!(read_map("A,1,EUR\n").is_err());
+    assert!(
+        read_map("identifier,currency,account\nA,EUR,21").unwrap_err().contains("may be truncated")
+    );
+    let map = read_map(
+        b"account,identifier,currency,name\n10,AAAADEFF,EUR,M\xfcnchen\n20,BBBBFRPP,EUR,\"a\nb\"\n\
+          21, \"FR1420041010050500013M02606\", EUR,\n",
+    );
+    assert_eq!(list_legs(&read_with_map(PAYMENTS.as_bytes(), &map.unwrap()))[0], [10, 21, 250]);
+}
+
+#[test]
+fn a_party_matches_only_its_complete_identifier() {
+    let format_member = |system: &str, member_id: &str| {
+        format!(
+            "<ClrSysMmbId><ClrSysId><Cd>{system}</Cd></ClrSysId><MmbId>{member_id}</MmbId></ClrSysMmbId>"
+        )
+    };
+    let (bic, branch) = ("<BICFI>BBBBFRPP</BICFI>", "<BICFI>BBBBFRPPLYO</BICFI>");
+    let bare_member = "<ClrSysMmbId><MmbId>017</MmbId></ClrSysMmbId>";
+    for (agent, scheme, row, expected) in [
+        (branch, "", "X", Ok(20)),
+        (branch, "", "BBBBFRPPLYO", Ok(30)),
+        (branch, "", "BBBBFRPP/4711", Ok(30)),
+        (bic, "", "BBBBFRPPLYO", Ok(20)),
+        (&format_member("IENCC", "17"), "", "IENCC:17", Ok(30)),
+        (&format_member("IENCC", "17"), "", "IENCC:17/4711", Ok(30)),
+        (&format_member("GBDSC", "17"), "", "IENCC:17", Err("no EUR account")),
+        (&format_member("GBDSC", "17"), "", "17", Err("add a row for \"GBDSC:17\"")),
+        (&(format_member("GBDSC", "17") + bic), "", "17/4711", Err("\"GBDSC:17/4711\"")),
+        (bare_member, "", "017", Ok(30)),
+        (bare_member, "", "17", Err("add a row for \"017\"")),
+        (bic, "BBAN", "BBBBFRPP/4711", Ok(30)),
+        (bic, "CUID", "BBBBFRPP/CUID:4711", Ok(30)),
+        (bic, "CUID", "BBBBFRPP/4711", Err("\"BBBBFRPP/CUID:4711\"")),
+    ] {
+        let scheme = format!("4711</Id><SchmeNm><Cd>{scheme}</Cd></SchmeNm>");
+        let text = PAYMENTS.replace(bic, agent).replace("4711</Id>", &scheme);
+        let message =
+            read_with_map(text.as_bytes(), &read_map(format!("{ACCOUNTS}{row},30,EUR\n")).unwrap());
+        match expected {
+            Ok(account) => assert_eq!(list_legs(&message)[1][1], account, "{agent} {row}"),
+            Err(text) => {
+                assert!(format_errors(&message).contains(text), "{agent} {row}: {message:?}")
+            }
+        }
+    }
+}
+
+#[test]
+fn the_declared_encoding_decides() {
+    let (map, expected) = (build_map(), read_variant(&[]).transfers);
+    let [utf_8, windows_1252] = [b"utf-8".as_slice(), b"windows-1252"].map(Encoding::for_label);
+    for (declaration, actual, named, is_readable) in [
+        (" encoding=\"UTF-8\"", utf_8, windows_1252, true),
+        (" encoding=\"ISO-8859-1\"", windows_1252, None, true),
+        ("", windows_1252, windows_1252, true),
+        (" encoding=\"UTF-8\"", windows_1252, windows_1252, false),
+        (" encoding=\"ISO-8859-1\"", utf_8, utf_8, false),
+    ] {
+        let text = PAYMENTS.replace(" encoding=\"UTF-8\"", declaration);
+        let options = ReadOptions { encoding: named, ..build_options(&map) };
+        let message = Message::read_xml(&*actual.unwrap().encode(&text).0, options);
+        assert_eq!(
+            message.ok().map(|message| message.transfers),
+            is_readable.then(|| expected.clone())
+        );
+    }
+}
+
+#[test]
+fn a_read_error_is_not_a_defect_of_the_message() {
+    struct FailingInput;
+    impl Read for FailingInput {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            Err(io::Error::other("stale file handle"))
+        }
+    }
+    let map = build_map();
+    for length in [0, 1500, PAYMENTS.len()] {
+        let outcome = Message::read_xml(
+            PAYMENTS.as_bytes()[..length].chain(FailingInput),
+            build_options(&map),
+        );
+        assert_eq!(outcome.unwrap_err().to_string(), "stale file handle");
+    }
+    let options = ReadOptions { file_bytes: Some(3 << 30), ..build_options(&map) };
+    assert!(format_errors(&Message::read_xml(FailingInput, options).unwrap()).contains("exceeds"));
+}
+
+fn build_outcome((status, result): (SubmitStatus, Option<ResultCode>)) -> TransferOutcome {
+    TransferOutcome { id: Vec::new(), status, result, cause: None }
+}
+
+#[test]
+fn an_invalid_message_keeps_the_statuses_of_its_earlier_submissions() {
+    let posted =
+        Some(build_outcome((SubmitStatus::Duplicate(Position(7)), Some(ResultCode::SUCCESS))));
+    let (unmapped, truncated) =
+        (read_variant(&[("BBBBFRPP", "DDDDFRPP")]), read_variant(&[("</Document>", "")]));
+    for (message, outcomes, group_status, statuses) in [
+        (&unmapped, Some([None, None]), "RJCT", &["RJCT"][..]),
+        (&unmapped, Some([None, posted.clone()]), "PART", &["RJCT", "ACSC"]),
+        (&unmapped, None, "RJCT", &[]),
+        (&truncated, Some([posted.clone(), None]), "PDNG", &["ACSC", "RJCT"]),
+    ] {
+        let mut report = Vec::new();
+        write_rejection_report(
+            &mut report,
+            build_header(),
+            message,
+            outcomes.as_ref().map(|list| &list[..]),
+        )
+        .unwrap();
+        assert_eq!(find_texts(&report, "GrpSts"), [group_status]);
+        assert_eq!(find_texts(&report, "TxSts"), statuses);
+    }
+    let mut outcomes = [posted.clone(), posted].map(Option::unwrap);
+    reject_repeated_payments(&mut outcomes);
+    assert_eq!(outcomes.map(|outcome| outcome.get_status_code()), ["ACSC", "RJCT"]);
 }
 
 #[test]
@@ -227,14 +410,16 @@ fn only_a_final_refusal_is_reported_as_rejected() {
         (Some((SubmitStatus::Refused(Refusal::TooOld), None)), "PDNG", "PDNG", &["NARR"]),
         (None, "PDNG", "PDNG", &["NARR"]),
     ] {
-        let (mut report, outcomes) =
-            (Vec::new(), Vec::from_iter([posted].into_iter().chain(outcome)));
+        let outcomes =
+            [posted, outcome.unwrap_or((SubmitStatus::Unknown, None))].map(build_outcome);
+        let mut report = Vec::new();
         write_status_report(&mut report, build_header(), &message, &outcomes).unwrap();
         assert_eq!(find_texts(&report, "GrpSts"), [group_status]);
         assert_eq!(find_texts(&report, "TxSts"), ["ACSC", status]);
         assert_eq!(find_texts(&report, "Cd"), reasons);
         assert_eq!(find_texts(&report, "OrgnlEndToEndId"), ["invoice-1", "invoice-2"]);
         assert_eq!(find_texts(&report, "ClrSysRef")[0], "7");
+        assert_eq!(find_texts(&report, "IntrBkSttlmDt"), ["2026-03-31"; 2]);
     }
 }
 

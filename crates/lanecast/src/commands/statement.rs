@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use lanecast_client::{Reader, StatementCursor};
 use lanecast_iso20022::StatementPeriod;
 use lanecast_ledger::{AccountId, AccountListQuery, StatementPage, StatementQuery};
-use lanecast_postings::{Record, Value};
+use lanecast_postings::{ReadOptions, Record, Value};
 use lanecast_protocol::{CommitTime, Epoch, Position};
 
 use super::client_flags::{ClientFlags, build_runtime};
@@ -56,6 +56,12 @@ pub struct Arguments {
     /// For camt.053: a CSV file with the columns identifier, account and currency.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to"])]
     account_map: Option<PathBuf>,
+    /// Accept values of the account map that look altered by a spreadsheet.
+    #[arg(long, requires = "account_map")]
+    trust_ids: bool,
+    /// Accept a last row of the account map without a line break, although it may be truncated.
+    #[arg(long, requires = "account_map")]
+    trust_last_row: bool,
     #[command(flatten)]
     client: ClientFlags,
 }
@@ -65,10 +71,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 async fn print_statements(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { accounts, from, to, since, until, format, account_map, client } = arguments;
+    let map_options = ReadOptions {
+        trusts_ids: arguments.trust_ids,
+        trusts_last_row: arguments.trust_last_row,
+        ..ReadOptions::default()
+    };
+    let Arguments { accounts, from, to, since, until, format, account_map, client, .. } = arguments;
     let mut reader = client.open_reader()?;
     let period = StatementPeriod { since, until };
-    let mut writer = StatementOutput::open(format, COLUMNS, account_map.as_deref(), period)?;
+    let mut writer =
+        StatementOutput::open(format, COLUMNS, account_map.as_deref(), &map_options, period)?;
     let head = reader.fetch_head_position().await.context("cannot read the end of the order")?;
     let [from, to] = [from, to].map(|position| position.map(Position));
     let build_query =

@@ -7,10 +7,10 @@ use anyhow::{Context, ensure};
 use lanecast_client::Reader;
 use lanecast_iso20022::{BookedEntry, StatementPeriod, StatementWriter};
 use lanecast_ledger::AccountId;
-use lanecast_postings::{Record, Value};
+use lanecast_postings::{ReadOptions, Record, Value};
 use lanecast_protocol::Position;
 
-use super::iso_files::{build_message_header, check_currencies, load_account_map};
+use super::iso_files::{build_message_header, check_mapped_accounts, load_account_map};
 use super::output_stream::{OutputStream, write_stderr_line};
 use super::row_output::{RowFormat, RowWriter, write_text_fields};
 
@@ -38,6 +38,7 @@ impl StatementOutput {
         format: StatementFormat,
         columns: &'static [&str],
         account_map: Option<&Path>,
+        map_options: &ReadOptions,
         period: StatementPeriod,
     ) -> anyhow::Result<StatementOutput> {
         let output = OutputStream::open_standard_output()?;
@@ -47,7 +48,7 @@ impl StatementOutput {
             StatementFormat::Csv => RowFormat::Csv,
             StatementFormat::Camt053 => {
                 let path = account_map.context("--format camt.053 needs --account-map")?;
-                let (map, header) = (load_account_map(path, None)?, build_message_header()?);
+                let (map, header) = (load_account_map(path, map_options)?, build_message_header()?);
                 let writer = StatementWriter::new(BufWriter::new(output), map, header, period);
                 return Ok(StatementOutput::Camt053 { writer: writer.into(), is_final: false });
             }
@@ -64,7 +65,7 @@ impl StatementOutput {
         accounts: &[AccountId],
     ) -> anyhow::Result<()> {
         let StatementOutput::Camt053 { writer, .. } = self else { return Ok(()) };
-        check_currencies(reader, head, writer.get_map(), accounts).await
+        check_mapped_accounts(reader, head, writer.get_map(), accounts, None).await
     }
 
     /// States whether the closing balances can still change.

@@ -1,6 +1,7 @@
 //! pacs.008, pacs.002 and camt.053 through `submit` and `statement`, against a real cluster.
 
 mod faults;
+mod identity;
 
 use std::fs;
 
@@ -16,6 +17,11 @@ fn find_texts(document: &str, name: &str) -> Vec<String> {
     let document = roxmltree::Document::parse(document).unwrap();
     let elements = document.descendants().filter(|node| node.tag_name().name() == name);
     elements.map(|node| node.text().unwrap().to_owned()).collect()
+}
+
+/// The serial reference has no `cancel`.
+fn find_claim_result(posting: &Posting) -> Option<&'static str> {
+    posting.id.starts_with(b"claim-").then_some("cancelled")
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -66,7 +72,7 @@ async fn message_is_checked_settled_once_and_stated() {
     assert!(errors.contains("no row for account 11"), "{errors}");
     assert!(roxmltree::Document::parse(&statement).is_err());
 
-    let order = cluster.verify_order(&[]).await;
+    let order = cluster.verify_order_with_rules(&[], find_claim_result).await;
     assert!(order.balances.contains(&(21, 250)), "{:?}", order.balances);
 }
 

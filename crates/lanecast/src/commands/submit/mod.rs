@@ -1,9 +1,11 @@
 //! `lanecast submit`: submits the rows of a file together, and prints their outcomes in input order.
 
+mod cluster_order;
 mod currency_check;
 mod file_check;
 mod hold_pacing;
 mod pacs008;
+mod pacs008_answers;
 mod submission;
 
 use std::path::PathBuf;
@@ -157,7 +159,7 @@ async fn submit_input(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let options = arguments.client.build_options();
     let deadline = options.deadline;
-    let (submitter, events) = open_pipeline(config.clone(), &credentials, options.clone())?;
+    let (submitter, mut events) = open_pipeline(config.clone(), &credentials, options.clone())?;
     submitter.connect_within(deadline.min(CONNECT_TIMEOUT_MAX)).await?;
 
     let is_regular_file = input.regular_file.is_some();
@@ -183,7 +185,7 @@ async fn submit_input(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if credentials.get_identity().client_id == ClientId::OPERATOR {
         submission.expect_barriers();
     }
-    let outcome = submission.submit_rows(rows, events, &progress).await;
+    let outcome = submission.submit_rows(rows, &mut events, &progress).await;
     progress.finish_and_clear();
     print_message(&progress, &submission.format_summary());
     outcome?;

@@ -1,96 +1,209 @@
 //! Submits a pacs.008 that is valid as a whole, and answers in pacs.002 or in rows.
 
-use std::io::BufWriter;
 use std::path::Path;
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow, ensure};
 use indicatif::ProgressBar;
-use lanecast_client::{Reader, open_pipeline};
-use lanecast_iso20022::{Message, ReadOptions, write_rejection_report, write_status_report};
-use lanecast_postings::{InvalidPosting, Posting, Row, escape_message};
-use tokio::sync::mpsc;
+use lanecast_iso20022::{
+    AccountMap, Message, Resolution, ResolutionMode, Transfer, TransferOutcome,
+    reject_repeated_payments,
+};
+use lanecast_postings::ReadOptions;
+use lanecast_protocol::{ClientId, Refusal, SubmitStatus};
 
-use super::submission::Submission;
-use super::{Arguments, COLUMNS, CONNECT_TIMEOUT_MAX, QUEUED_ROW_COUNT_MAX};
-use crate::commands::iso_files::{build_message_header, check_currencies, load_account_map};
-use crate::commands::output_stream::{OutputStream, write_stderr_line};
-use crate::commands::posting_input::{Input, InputRow, RowReceiver};
-use crate::commands::row_output::{AnswerPrinter, RowFormat};
+use super::Arguments;
+use super::cluster_order::{ClientFiles, ClusterOrder};
+use super::pacs008_answers::{print_outcomes, print_rejection};
+use crate::commands::iso_files::{check_mapped_accounts, load_account_map, read_message};
+use crate::commands::posting_input::Input;
+
+struct MessageSubmission<'a> {
+    arguments: &'a Arguments,
+    files: ClientFiles,
+    map: AccountMap,
+    message: Message,
+    /// Its unit is transfers.
+    progress: ProgressBar,
+}
 
 pub async fn submit_message(arguments: &Arguments, map_path: &Path) -> anyhow::Result<ExitCode> {
-    let Input { stream, progress, .. } = Input::open(arguments.file.as_deref())?;
-    let (config, credentials) = arguments.client.identity.load_files()?;
-    let encoding = arguments.input.build_options(credentials.get_identity().client_id).encoding;
-    let map = load_account_map(map_path, encoding)?;
-    let (output, row_format) = (OutputStream::open_standard_output()?, arguments.get_row_format());
-    let now = build_message_header()?.creation_time;
-    let options = ReadOptions { map: &map, encoding, now, has_dated_ids: arguments.dated_ids };
-    let mut message = Message::read_xml(progress.wrap_read(stream), options);
+    let input = Input::open(arguments.file.as_deref())?;
+    let files = arguments.client.identity.load_files()?;
+    let options = arguments.input.build_options(files.1.get_identity().client_id);
+    let options = ReadOptions { trusts_last_row: arguments.trust_last_row, ..options };
+    let (map, progress) = (load_account_map(map_path, &options)?, input.progress.clone());
+    let message = read_message(input, &map, options.encoding, arguments.dated_ids)?;
     progress.reset();
-
-    let error_count = message.list_errors().count();
-    if error_count > 0 || arguments.check {
-        progress.finish_and_clear();
-        print_errors(&message, row_format)?;
-        if error_count > 0 && row_format.is_none() {
-            write_rejection_report(BufWriter::new(output), build_message_header()?, &message)?;
-        }
-        let count = message.transfers.len();
-        write_stderr_line(&format!(
-            "postings: {count}, errors: {error_count}; nothing was submitted"
-        ));
-        return Ok(if error_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE });
-    }
-
-    let options = arguments.client.build_options();
-    let deadline = options.deadline;
-    let (submitter, events) = open_pipeline(config.clone(), &credentials, options.clone())?;
-    submitter.connect_within(deadline.min(CONNECT_TIMEOUT_MAX)).await?;
-    // The ledger requires that the credit account has the currency of the debit account.
-    let check_debit_accounts = async {
-        let mut reader = Reader::new(config, &credentials, options)?;
-        let head = reader.fetch_head_position().await?;
-        check_currencies(&mut reader, head, &map, &message.list_debit_accounts()).await
-    };
-    check_debit_accounts.await.context("nothing was submitted")?;
-    let mut submission = Submission::new(submitter, deadline, true, arguments)?;
-    let rows = spawn_rows(&mut message, &progress);
-    let outcome = submission.submit_rows(rows, events, &progress).await;
-    progress.finish_and_clear();
-    if let Some(outcomes) = submission.take_outcomes() {
-        write_status_report(BufWriter::new(output), build_message_header()?, &message, &outcomes)?;
-    }
-    write_stderr_line(&submission.format_summary());
-    outcome?;
-    Ok(if submission.has_all_results { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
-fn print_errors(message: &Message, row_format: Option<RowFormat>) -> anyhow::Result<()> {
-    let Some(format) = row_format else {
-        let errors = message.list_errors();
-        errors.for_each(|error| write_stderr_line(&escape_message(&error.to_string())));
-        return Ok(());
-    };
-    let mut printer = AnswerPrinter::new(format, COLUMNS)?;
-    for error in message.list_errors() {
-        printer.print_invalid_row(error.line_number, &InvalidPosting::from(error.message))?;
-    }
-    Ok(printer.writer.flush()?)
-}
-
-/// Moves the postings out of `message`. The unit of `progress` becomes transfers.
-fn spawn_rows(message: &mut Message, progress: &ProgressBar) -> RowReceiver<Posting> {
     progress.set_length(message.transfers.len() as u64);
-    let rows =
-        Vec::from_iter(message.transfers.iter_mut().zip(1..).map(|(transfer, read_bytes)| {
-            let posting = std::mem::replace(&mut transfer.posting, Err(String::new()));
-            let row =
-                Row { line_number: transfer.line_number, content: posting.map_err(Into::into) };
-            InputRow { row, read_bytes, is_csv: false }
-        }));
-    let (sender, receiver) = mpsc::channel(QUEUED_ROW_COUNT_MAX);
-    // The receiver is gone only if the command has already failed.
-    std::thread::spawn(move || rows.into_iter().all(|row| sender.blocking_send(Ok(row)).is_ok()));
-    receiver
+    let submission = MessageSubmission { arguments, files, map, message, progress };
+    let (message, row_format) = (&submission.message, arguments.get_row_format());
+
+    let is_answered = if arguments.check {
+        submission.progress.finish_and_clear();
+        print_rejection(message, None, row_format)?
+    } else if message.list_errors().next().is_some() {
+        let mut outcomes = submission.find_earlier_outcomes().await;
+        reject_repeated_payments(outcomes.iter_mut().flatten());
+        submission.progress.finish_and_clear();
+        print_rejection(message, Some(&outcomes), row_format)?
+    } else {
+        let mut order = submission.open_order().await.context("nothing was submitted")?;
+        let (mut outcomes, mut outcome) = submission.pay_transfers(&mut order).await;
+        reject_repeated_payments(&mut outcomes);
+        if let Err(error) = order.check_epoch() {
+            (outcomes, outcome) = (
+                submission.list_pending_outcomes(SubmitStatus::Unknown, &error.to_string()),
+                Err(error.into()),
+            );
+        }
+        submission.progress.finish_and_clear();
+        let has_all_results = print_outcomes(message, &outcomes, row_format)?;
+        outcome.map(|()| has_all_results)?
+    };
+    Ok(if is_answered { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl MessageSubmission<'_> {
+    /// IDs are per client, so another client than the payer would miss the payer's earlier submissions.
+    async fn open_order(&self) -> anyhow::Result<ClusterOrder> {
+        let mut order = ClusterOrder::connect(&self.arguments.client, &self.files).await?;
+        let (payer, accounts) =
+            (self.files.1.get_identity().client_id, self.message.list_debit_accounts());
+        ensure!(
+            payer != ClientId::OPERATOR || !accounts.is_empty(),
+            "the client is the operator, and the map has no debit account; name the bank with --client"
+        );
+        // The ledger requires that the credit account has the currency of the debit account.
+        check_mapped_accounts(&mut order.reader, order.head, &self.map, &accounts, Some(payer))
+            .await?;
+        Ok(order)
+    }
+
+    fn build_pending_outcome(
+        &self,
+        transfer: &Transfer,
+        status: SubmitStatus,
+        cause: &str,
+    ) -> Option<TransferOutcome> {
+        let id = transfer.build_id(self.message.has_dated_ids)?;
+        Some(TransferOutcome { id, status, result: None, cause: Some(cause.to_owned()) })
+    }
+
+    fn list_pending_outcomes(&self, status: SubmitStatus, cause: &str) -> Vec<TransferOutcome> {
+        let transfers = self.message.transfers.iter();
+        transfers
+            .filter_map(|transfer| self.build_pending_outcome(transfer, status, cause))
+            .collect()
+    }
+
+    /// Returns the outcomes that earlier submissions have given the transfers of an invalid message. Another map, an
+    /// earlier release or an intact copy may have settled them.
+    async fn find_earlier_outcomes(&self) -> Vec<Option<TransferOutcome>> {
+        let transfers = Vec::from_iter(&self.message.transfers);
+        if transfers.iter().all(|transfer| transfer.build_id(false).is_none()) {
+            return vec![None; transfers.len()];
+        }
+        let resolve_transfers = async {
+            let mut order = self.open_order().await?;
+            let resolutions = order.resolve_transfers(
+                &self.message,
+                &transfers,
+                ResolutionMode::Read,
+                &self.progress,
+            );
+            resolutions.await.map_err(|cause| anyhow!(cause))
+        };
+        match resolve_transfers.await {
+            Ok(resolutions) => {
+                Vec::from_iter(resolutions.into_iter().map(|resolution| match resolution? {
+                    Resolution::Open { id, is_claimed } => is_claimed.then(|| {
+                        let cause = Some(
+                            "another submission has claimed it, and may yet pay it".to_owned(),
+                        );
+                        TransferOutcome { id, status: SubmitStatus::Unknown, result: None, cause }
+                    }),
+                    Resolution::Decided(outcome)
+                        if matches!(outcome.status, SubmitStatus::Conflict(_)) =>
+                    {
+                        None
+                    }
+                    Resolution::Decided(outcome) => Some(outcome),
+                }))
+            }
+            Err(error) => {
+                let cause = format!("earlier submissions cannot be looked up: {error:#}");
+                let build_outcome =
+                    |transfer| self.build_pending_outcome(transfer, SubmitStatus::Unknown, &cause);
+                transfers.into_iter().map(build_outcome).collect()
+            }
+        }
+    }
+
+    /// Returns an outcome for each transfer, also after an error.
+    async fn pay_transfers(
+        &self,
+        order: &mut ClusterOrder,
+    ) -> (Vec<TransferOutcome>, anyhow::Result<()>) {
+        let MessageSubmission { arguments, message, progress, .. } = self;
+        let transfers = Vec::from_iter(&message.transfers);
+        let resolutions = match order
+            .resolve_transfers(message, &transfers, ResolutionMode::Claim, progress)
+            .await
+        {
+            Ok(resolutions) => resolutions,
+            Err(cause) => {
+                return (
+                    self.list_pending_outcomes(SubmitStatus::Refused(Refusal::Unavailable), &cause),
+                    Ok(()),
+                );
+            }
+        };
+        let (mut outcomes, mut open_indexes, mut postings) = (Vec::new(), Vec::new(), Vec::new());
+        for (transfer, resolution) in transfers.iter().zip(resolutions) {
+            let outcome = match resolution.expect("a valid transfer is recognizable") {
+                Resolution::Decided(outcome) => outcome,
+                Resolution::Open { id, .. } => {
+                    let posting =
+                        transfer.build_posting(id.clone()).expect("the transfer is valid");
+                    postings.push((transfer.line_number, posting));
+                    open_indexes.push(outcomes.len());
+                    TransferOutcome { id, status: SubmitStatus::Unknown, result: None, cause: None }
+                }
+            };
+            outcomes.push(outcome);
+        }
+        progress.reset();
+        let (answers, outcome) = order
+            .submit_in_order(postings, (arguments.sequential, arguments.unordered), progress)
+            .await;
+        let mut conflict_indexes = Vec::new();
+        for (index, (answer, cause)) in open_indexes.into_iter().zip(answers) {
+            let outcome = &mut outcomes[index];
+            match answer.status {
+                SubmitStatus::Conflict(_) => conflict_indexes.push(index),
+                status => {
+                    (outcome.status, outcome.result, outcome.cause) = (status, answer.result, cause)
+                }
+            }
+        }
+        // A conflict does not tell whether the other payload is the same payment, as after a change of the map.
+        let conflicts = Vec::from_iter(conflict_indexes.iter().map(|&index| transfers[index]));
+        match order
+            .resolve_transfers(message, &conflicts, ResolutionMode::Read, &ProgressBar::hidden())
+            .await
+        {
+            Ok(resolutions) => {
+                for (index, resolution) in conflict_indexes.into_iter().zip(resolutions) {
+                    if let Some(Resolution::Decided(outcome)) = resolution {
+                        outcomes[index] = outcome;
+                    }
+                }
+            }
+            Err(cause) => conflict_indexes
+                .into_iter()
+                .for_each(|index| outcomes[index].cause = Some(cause.clone())),
+        }
+        (outcomes, outcome)
+    }
 }

@@ -11,7 +11,6 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use indicatif::ProgressBar;
 use lanecast_client::{ClientError, Event, EventReceiver, Outcome, Submitter, TrySubmitError};
-use lanecast_iso20022::TransferOutcome;
 use lanecast_ledger::get_result_name;
 use lanecast_postings::{Decision, Posting, QuotedId, Record, Schedule, Value, escape_message};
 use lanecast_protocol::{Refusal, ResultCode, SubmitStatus};
@@ -71,6 +70,9 @@ impl WindowRow {
     }
 }
 
+/// A row's outcome, and the reason why it was not submitted.
+pub type CollectedOutcome = (Outcome, Option<String>);
+
 pub struct Submission {
     submitter: Submitter,
     schedule: Schedule,
@@ -103,8 +105,8 @@ pub struct Submission {
     /// When the note on a silent cluster is due, unless it has been printed or a call is answered.
     wait_note_time: Option<Instant>,
     printer: AnswerPrinter,
-    /// The outcomes of the finished rows, if they are reported together instead of being printed.
-    outcomes: Option<Vec<Outcome>>,
+    /// The outcomes of the finished rows, if they are collected instead of being printed.
+    outcomes: Option<Vec<CollectedOutcome>>,
     /// The acknowledged postings that the ledger refused.
     rejected_count: u64,
     /// The acknowledged postings whose result did not arrive.
@@ -119,20 +121,42 @@ impl Submission {
         is_regular_file: bool,
         arguments: &Arguments,
     ) -> io::Result<Submission> {
-        submitter.stop_at_restore(build_restore_error());
-        let row_format = arguments.get_row_format();
+        let format = arguments.get_row_format().unwrap_or(RowFormat::Text);
         Ok(Submission {
-            submitter,
-            schedule: match arguments.sequential {
-                true => Schedule::new_sequential(),
-                false => Schedule::new(arguments.unordered),
-            },
-            pacing: HoldPacing::default(),
-            is_sequential: arguments.sequential,
             is_regular_file,
             has_timeout: is_regular_file || arguments.client.timeout.is_some(),
-            timed_out_line_number: None,
             stops_at_invalid_row: !arguments.no_precheck,
+            printer: AnswerPrinter::new(format, COLUMNS)?,
+            outcomes: None,
+            ..Submission::new_collector(
+                submitter,
+                deadline,
+                arguments.sequential,
+                arguments.unordered,
+            )?
+        })
+    }
+
+    /// Returns a submission of valid rows that prints nothing. A final refusal withholds no row.
+    pub fn new_collector(
+        submitter: Submitter,
+        deadline: Duration,
+        is_sequential: bool,
+        is_unordered: bool,
+    ) -> io::Result<Submission> {
+        submitter.stop_at_restore(build_restore_error());
+        Ok(Submission {
+            submitter,
+            schedule: match is_sequential {
+                true => Schedule::new_sequential(),
+                false => Schedule::new(is_unordered),
+            },
+            pacing: HoldPacing::default(),
+            is_sequential,
+            is_regular_file: true,
+            has_timeout: true,
+            timed_out_line_number: None,
+            stops_at_invalid_row: true,
             withholding: None,
             queued_rows: VecDeque::new(),
             window_rows: VecDeque::new(),
@@ -144,8 +168,8 @@ impl Submission {
             waiting_bytes: 0,
             call_count: 0,
             wait_note_time: None,
-            printer: AnswerPrinter::new(row_format.unwrap_or(RowFormat::Text), COLUMNS)?,
-            outcomes: row_format.is_none().then(Vec::new),
+            printer: AnswerPrinter::new(RowFormat::Text, COLUMNS)?,
+            outcomes: Some(Vec::new()),
             rejected_count: 0,
             missing_result_count: 0,
             has_all_results: true,
@@ -161,7 +185,7 @@ impl Submission {
     pub async fn submit_rows(
         &mut self,
         mut rows: RowReceiver<Posting>,
-        mut receiver: EventReceiver,
+        receiver: &mut EventReceiver,
         progress: &ProgressBar,
     ) -> anyhow::Result<()> {
         let (mut new_rows, mut events) = (Vec::new(), Vec::new());
@@ -328,7 +352,8 @@ impl Submission {
         if !status.is_acknowledged() {
             // A program that streams JSON Lines cannot undo a final refusal by repeating the row.
             let is_json_stream = !self.is_regular_file && !row.input.is_csv;
-            let releases_dependents = status.is_final() && is_json_stream && !self.is_sequential;
+            let releases_dependents = status.is_final()
+                && (self.outcomes.is_some() || is_json_stream && !self.is_sequential);
             self.schedule.record_status(tag, releases_dependents);
         }
     }
@@ -435,8 +460,7 @@ impl Submission {
         self.missing_result_count += u64::from(status.is_acknowledged() && result.is_none());
         self.has_all_results &= result.is_some();
         if let Some(outcomes) = &mut self.outcomes {
-            outcomes.push(row.outcome);
-            self.printer.count_status(status.get_name());
+            outcomes.push((row.outcome, row.withholding.map(SkipReason::format_message)));
             return Ok(());
         }
         let id = match &row.input.row.content {
@@ -465,34 +489,35 @@ impl Submission {
         })
     }
 
-    /// Returns the outcomes that were not printed. After a restore, none of their positions is reliable.
-    pub fn take_outcomes(&mut self) -> Option<Vec<TransferOutcome>> {
-        let mut outcomes = self.outcomes.take()?;
-        if self.is_cluster_restored() {
-            outcomes.fill(Outcome { status: SubmitStatus::Unknown, result: None });
-            self.has_all_results = false;
-        }
-        Some(outcomes.into_iter().map(|outcome| (outcome.status, outcome.result)).collect())
+    /// Returns the outcomes of a collector's first rows.
+    pub fn into_outcomes(self) -> Vec<CollectedOutcome> {
+        self.outcomes.unwrap_or_default()
     }
 
     pub fn format_summary(&self) -> String {
-        let mut summary = self.printer.format_summary("postings");
-        if self.rejected_count > 0 {
-            summary += &format!("; refused by the ledger: {}", self.rejected_count);
-        }
-        if self.missing_result_count > 0 {
-            summary += &format!("; without a result, submit again: {}", self.missing_result_count);
-        }
-        summary
+        self.printer.format_summary("postings")
+            + &describe_results(self.rejected_count, self.missing_result_count)
     }
 }
 
-fn build_restore_error() -> ClientError {
+/// Returns the end of the summary.
+pub fn describe_results(rejected_count: u64, missing_result_count: u64) -> String {
+    let mut text = String::new();
+    if rejected_count > 0 {
+        text += &format!("; refused by the ledger: {rejected_count}");
+    }
+    if missing_result_count > 0 {
+        text += &format!("; without a result, submit again: {missing_result_count}");
+    }
+    text
+}
+
+pub fn build_restore_error() -> ClientError {
     let message = "the cluster was restored and may have lost earlier rows; submit all rows again";
     ClientError::Unreachable(message.to_owned())
 }
 
-fn write_text_line(output: &mut impl Write, id: &[u8], outcome: Outcome) -> io::Result<()> {
+pub fn write_text_line(output: &mut impl Write, id: &[u8], outcome: Outcome) -> io::Result<()> {
     write!(output, "{} {}", QuotedId(id), outcome.status.get_name())?;
     match outcome.status {
         SubmitStatus::Ordered(position) | SubmitStatus::Duplicate(position) => {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::process::Stdio;
 
 use lanecast_ledger::{Frozen, HoldId};
-use lanecast_protocol::{Position, ResultCode};
+use lanecast_protocol::ResultCode;
 
 use super::*;
 use crate::clearing::submit_and_name_results;
@@ -45,6 +45,16 @@ fn list_signed_amounts(statement: &str, name: &str) -> Vec<i64> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn message_is_settled_once_across_a_killed_command_and_a_killed_leader() {
+    settle_message_across_faults(TRANSFER_COUNT).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn message_is_settled_once_across_faults_during_its_claims() {
+    settle_message_across_faults(0).await;
+}
+
+/// The faults follow the first `skipped_count` positions. Each transfer has one claim, and all precede the payments.
+async fn settle_message_across_faults(skipped_count: u64) {
     let (mut cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
     fs::write(directory.path().join("accounts.csv"), format!("{ACCOUNTS}CCCCITMM,30,EUR\n"))
         .unwrap();
@@ -84,7 +94,8 @@ async fn message_is_settled_once_across_a_killed_command_and_a_killed_leader() {
     };
     crate::permissions::limit_transaction_rate(&cluster, 6000).await;
     let reader = cluster.open_reader(OPERATOR);
-    let fetch_head = async || reader.fetch_head_position().await.unwrap().0;
+    let fetch_end = async || reader.fetch_head_position().await.unwrap();
+    let fetch_head = async || fetch_end().await.0.saturating_sub(skipped_count);
 
     let mut first =
         build_command(&cluster, "submit large.xml").stdout(Stdio::null()).spawn().unwrap();
@@ -99,7 +110,7 @@ async fn message_is_settled_once_across_a_killed_command_and_a_killed_leader() {
         cluster.kill_node("lane-east-1").unwrap();
     });
 
-    let order = cluster.read_transactions(Position(fetch_head().await)).await;
+    let order = cluster.read_transactions(fetch_end().await).await;
     let rows = order.iter().enumerate().filter(|(_, (posting, _))| posting.id.starts_with(b"t"));
     let rows = Vec::from_iter(
         rows.map(|(position, (posting, result))| (posting.id.clone(), (position, *result))),

@@ -1,0 +1,158 @@
+//! A claim reserves one reference of a transfer, and describes that transfer. This file also decides whether two
+//! transfers that share a reference are one payment.
+
+use lanecast_ledger::{BusinessDate, Operation, build_claim_id};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use crate::fields::Digest;
+use crate::transfer::{Payment, scope_id};
+use crate::xml_output::is_uetr;
+use crate::{Message, Transfer};
+
+/// The kinds of reference, in the order in which they are claimed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ReferenceKind {
+    Uetr,
+    /// The `TxId`, or the `InstrId` if that is the only reference.
+    LocalId,
+    /// `MsgId`, `InstrId` and the content together.
+    Instruction,
+}
+
+/// How a transfer relates to an earlier one that shares a reference with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Relation {
+    Same,
+    Ambiguous,
+    Different,
+}
+
+/// The memo of a claim. A file that is submitted again must give the same bytes, so never change this form.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    /// The ID of the payment, without its date.
+    pub paid_as: String,
+    message_id: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tx_id: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub settlement_date: Option<BusinessDate>,
+    #[serde(with = "hex")]
+    content: Digest,
+    #[serde(with = "hex")]
+    pub memo: Digest,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    instruction: Option<String>,
+}
+
+impl Claim {
+    /// Returns `None` if `transfer` is unrecognizable.
+    pub fn new(message: &Message, transfer: &Transfer) -> Option<Claim> {
+        let payment = transfer.payment.as_ref()?;
+        Some(Claim {
+            paid_as: transfer.references.find_id()?.to_owned(),
+            message_id: message.id.clone()?,
+            tx_id: transfer.references.transaction_id.as_deref().map(String::from),
+            settlement_date: payment.settlement_date,
+            content: payment.content_digest,
+            memo: payment.memo_digest,
+            instruction: payment.instruction_digest.map(hex::encode),
+        })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let (memo, mut payload) =
+            (serde_json::to_vec(self).expect("a claim has only strings"), Vec::new());
+        Operation::Cancel {}.encode(&memo, &mut payload);
+        payload
+    }
+
+    pub fn decode(payload: &[u8]) -> Option<Claim> {
+        serde_json::from_slice(Operation::decode(payload).ok()?.1).ok()
+    }
+
+    pub fn find_uetr(&self) -> Option<&str> {
+        Some(self.paid_as.as_str()).filter(|text| is_uetr(text))
+    }
+
+    /// Returns `text` as an ID with the settlement date, if `has_dated_ids`.
+    pub fn scope_id(&self, text: &str, has_dated_ids: bool) -> Vec<u8> {
+        scope_id(self.settlement_date.filter(|_| has_dated_ids), text)
+    }
+
+    /// Returns the ID under which the reference of `kind` is claimed, if the transfer has one.
+    pub fn build_id(&self, kind: ReferenceKind, has_dated_ids: bool) -> Option<Vec<u8>> {
+        let text = match kind {
+            ReferenceKind::Uetr => self.find_uetr()?.to_owned(),
+            ReferenceKind::LocalId if self.find_uetr().is_some() => self.tx_id.clone()?,
+            ReferenceKind::LocalId => self.paid_as.clone(),
+            // It is longer than any reference.
+            ReferenceKind::Instruction => format!("instruction-{}", self.instruction.as_ref()?),
+        };
+        Some(build_claim_id(&self.scope_id(&text, has_dated_ids)))
+    }
+
+    /// Compares this transfer with the `holder` of its reference of `kind`. Returns `None` if that reference does
+    /// not connect them.
+    pub fn compare_with_holder(&self, holder: &Claim, kind: ReferenceKind) -> Option<Relation> {
+        let has_tx_ids = self.tx_id.is_some() && holder.tx_id.is_some();
+        if kind == ReferenceKind::Instruction && has_tx_ids && self.tx_id != holder.tx_id {
+            return None;
+        }
+        let is_same_message = self.message_id == holder.message_id;
+        let has_other_uetr =
+            self.find_uetr().zip(holder.find_uetr()).is_some_and(|(own, other)| own != other);
+        let differences =
+            [!is_same_message, has_other_uetr, self.settlement_date != holder.settlement_date];
+        // A recurring payment with a reused `TxId` differs in at least two. An `InstrId` is unique only in its message.
+        let is_resend = differences.into_iter().filter(|&differs| differs).count() <= 1
+            && (is_same_message || has_tx_ids);
+        Some(match (self.content == holder.content, kind == ReferenceKind::Uetr) {
+            (true, has_same_uetr) if has_same_uetr || is_resend => Relation::Same,
+            (true, _) => Relation::Ambiguous,
+            (false, has_same_uetr)
+                if self.memo == holder.memo && (has_same_uetr || is_same_message) =>
+            {
+                Relation::Ambiguous
+            }
+            (false, _) => Relation::Different,
+        })
+    }
+}
+
+/// How the payload of an ordered transaction differs from a payment.
+pub(crate) struct PayloadDifference {
+    pub has_other_date: bool,
+    /// It differs in characters outside ASCII, as after a wrong decoding.
+    pub has_other_characters: bool,
+    /// It has another account for a party that its memo identifies only by name.
+    pub has_other_bank: bool,
+}
+
+impl Payment {
+    /// Returns `None` if `payload` is not a transfer with this amount and, but for the difference, this memo.
+    pub fn compare_with_payload(&self, payload: &[u8]) -> Option<PayloadDifference> {
+        let Ok((Operation::Transfer { debit, credit, amount }, memo)) = Operation::decode(payload)
+        else {
+            return None;
+        };
+        let mut own: Map<String, Value> = serde_json::from_slice(&self.memo).ok()?;
+        let mut other: Map<String, Value> = serde_json::from_slice(memo).ok()?;
+        let has_other_date = own.remove("settlement_date") != other.remove("settlement_date");
+        let has_other_bank =
+            [(self.debit, debit, "debtor_account"), (self.credit, credit, "creditor_account")]
+                .into_iter()
+                .any(|(mapped, paid, name)| {
+                    mapped.is_some_and(|account| account != paid) && !own.contains_key(name)
+                });
+        let has_other_characters = own != other;
+        let [own, other] = [own, other]
+            .map(|memo| Value::from(memo).to_string().replace(|c: char| !c.is_ascii(), ""));
+        (amount == self.amount && own == other).then_some(PayloadDifference {
+            has_other_date,
+            has_other_characters,
+            has_other_bank,
+        })
+    }
+}

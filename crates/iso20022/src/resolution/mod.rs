@@ -1,0 +1,108 @@
+//! Finds the one ID under which each transfer is paid, whichever of its references a resend keeps.
+//!
+//! `claims` makes all versions of a transfer agree on that ID. `payments` then reads what the order has under it, and
+//! under the IDs that release 0.4.0 or a cancellation may have used, which wrote no claims.
+
+mod claims;
+mod payments;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanecast_postings::Posting;
+use lanecast_protocol::{IdStatus, Position, SubmitStatus};
+
+use crate::claim::{Claim, ReferenceKind, Relation};
+use crate::{Message, Transfer, TransferOutcome};
+
+/// One client's access to the global order. Each call gives final answers, or the cause of its failure.
+#[expect(async_fn_in_trait, reason = "no caller sends these futures to another thread")]
+pub trait Order {
+    /// Returns a final status for each of `postings`, which have the line numbers of their transfers.
+    async fn submit_postings(
+        &mut self,
+        postings: Vec<(u64, Posting)>,
+    ) -> Result<Vec<SubmitStatus>, String>;
+
+    /// Returns for each of `ids` a status that is neither `Pending` nor `Unavailable`.
+    async fn look_up_ids(&mut self, ids: &[Vec<u8>]) -> Result<Vec<IdStatus>, String>;
+
+    /// Returns the payloads at those of `positions` that the history still has.
+    async fn read_payloads(
+        &mut self,
+        positions: &BTreeSet<Position>,
+    ) -> Result<BTreeMap<Position, Vec<u8>>, String>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ResolutionMode {
+    /// Claims the references. Only then may a payment or a cancellation follow.
+    Claim,
+    /// Submits nothing.
+    Read,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Resolution {
+    /// With [`ResolutionMode::Claim`], submit under `id`, and resolve a conflict with [`ResolutionMode::Read`].
+    /// With that mode, `id` is not in the order.
+    Open {
+        id: Vec<u8>,
+        is_claimed: bool,
+    },
+    Decided(TransferOutcome),
+}
+
+/// A claim in the order.
+struct Holder {
+    position: Position,
+    /// `None` if the history lacks it.
+    claim: Option<Claim>,
+    /// How the transfer that is resolved relates to it.
+    relation: Relation,
+}
+
+/// The state of one transfer's resolution.
+struct Search<'a> {
+    transfer: &'a Transfer,
+    own: Claim,
+    /// The earliest version of the transfer that is known so far.
+    original: Claim,
+    /// The claims that have been met. The search has stopped unless the last one is of the same payment.
+    holders: Vec<Holder>,
+    /// The last kind of reference that the search has reached.
+    reached_kind: ReferenceKind,
+    /// The status of a claim that the cluster has refused.
+    refusal: Option<SubmitStatus>,
+}
+
+impl Search<'_> {
+    fn find_blocker(&self) -> Option<&Holder> {
+        self.holders.last().filter(|holder| holder.relation != Relation::Same)
+    }
+}
+
+struct Resolver<'a, O> {
+    order: &'a mut O,
+    message: &'a Message,
+    mode: ResolutionMode,
+}
+
+/// Returns one element for each of `transfers`, which are of `message`: `None` if it is unrecognizable.
+pub async fn resolve_transfers(
+    order: &mut impl Order,
+    message: &Message,
+    transfers: &[&Transfer],
+    mode: ResolutionMode,
+) -> Result<Vec<Option<Resolution>>, String> {
+    let mut searches = Vec::from_iter(transfers.iter().filter_map(|&transfer| {
+        let own = Claim::new(message, transfer)?;
+        let (original, holders, reached_kind) = (own.clone(), Vec::new(), ReferenceKind::Uetr);
+        Some(Search { transfer, own, original, holders, reached_kind, refusal: None })
+    }));
+    let mut resolver = Resolver { order, message, mode };
+    resolver.follow_claims(&mut searches).await?;
+    let mut resolutions = resolver.find_payments(&searches).await?.into_iter();
+    let take_resolution =
+        |transfer: &&Transfer| transfer.payment.as_ref().and_then(|_| resolutions.next());
+    Ok(transfers.iter().map(take_resolution).collect())
+}

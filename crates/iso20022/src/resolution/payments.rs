@@ -1,0 +1,266 @@
+//! Decides the outcome of transfers from the transactions that the order has under their references.
+
+use std::collections::BTreeMap;
+
+use lanecast_ledger::{BusinessDate, Operation, Rejection, get_result_name};
+use lanecast_postings::QuotedId;
+use lanecast_protocol::{IdStatus, Position, ResultCode, SubmitStatus};
+
+use super::{Holder, Order, Resolution, ResolutionMode, Resolver, Search};
+use crate::TransferOutcome;
+use crate::claim::{ReferenceKind, Relation};
+
+/// A dated `UETR` without a claim is searched this many days before and after its settlement date.
+const UNCLAIMED_DAY_COUNT: u16 = 7;
+const NEW_REFERENCES_ADVICE: &str = "if this is another payment, send it with a new TxId and UETR";
+
+/// An ordered transaction that may be the payment of a search.
+struct Candidate {
+    id: Vec<u8>,
+    position: Position,
+    result: Option<ResultCode>,
+    /// Whether `id` is the search's `InstrId`, which other payments may reuse.
+    is_instruction: bool,
+}
+
+impl Search<'_> {
+    /// Returns the other IDs under which a version without claims may have been ordered, each with `is_instruction`.
+    fn list_aliases(&self, has_dated_ids: bool, today: BusinessDate) -> Vec<(Vec<u8>, bool)> {
+        let (own, mut aliases) = (&self.own, Vec::new());
+        if self.reached_kind > ReferenceKind::Uetr {
+            for claim in [own, &self.original] {
+                let tx_id = claim.tx_id.as_ref().filter(|&text| *text != claim.paid_as);
+                aliases.extend(tx_id.map(|text| (claim.scope_id(text, has_dated_ids), false)));
+            }
+            aliases.dedup();
+            let instruction_id = (self.transfer.references.instruction_id.as_deref())
+                .filter(|&text| text != own.paid_as && Some(text) != own.tx_id.as_deref());
+            aliases.extend(instruction_id.map(|text| (own.scope_id(text, has_dated_ids), true)));
+        }
+        if let (true, Some(uetr), Some(date)) =
+            (has_dated_ids, own.find_uetr(), own.settlement_date)
+        {
+            let last_day =
+                date.0.saturating_add(UNCLAIMED_DAY_COUNT).min(today.0.saturating_add(1));
+            let days = (date.0.saturating_sub(UNCLAIMED_DAY_COUNT)..=last_day)
+                .filter(|&day| day != date.0);
+            aliases.extend(days.map(|day| (BusinessDate(day).scope_id(uetr.as_bytes()), false)));
+        }
+        aliases
+    }
+
+    /// Returns the IDs of this version and of those that it has met.
+    fn list_payment_ids(&self, has_dated_ids: bool) -> Vec<(Vec<u8>, bool)> {
+        let claims = self.holders.iter().filter_map(|holder| holder.claim.as_ref());
+        let claims = [&self.own].into_iter().chain(claims);
+        let mut ids = Vec::from_iter(
+            claims.map(|claim| (claim.scope_id(&claim.paid_as, has_dated_ids), false)),
+        );
+        ids.dedup();
+        ids
+    }
+
+    /// Returns the claim that has led to `candidate`, as far as that is known.
+    fn find_holder(&self, candidate: &Candidate) -> Option<&Holder> {
+        let text = BusinessDate::split_id(&candidate.id).1;
+        self.holders.iter().find(|holder| {
+            holder.position < candidate.position
+                && holder.claim.as_ref().is_none_or(|claim| claim.paid_as.as_bytes() == text)
+        })
+    }
+
+    /// Returns `None` if `candidate` is unrelated. `payload` is `None` if the history lacks it.
+    fn compare_with_candidate(
+        &self,
+        candidate: &Candidate,
+        payload: Option<&[u8]>,
+    ) -> Option<Relation> {
+        let payment = self.transfer.payment.as_ref().expect("a search has a payment");
+        let Some(payload) = payload else { return Some(Relation::Ambiguous) };
+        let difference = payment.compare_with_payload(payload);
+        if candidate.is_instruction {
+            return difference
+                .filter(|difference| !difference.has_other_date)
+                .map(|_| Relation::Ambiguous);
+        }
+        let Some(difference) = difference else { return Some(Relation::Different) };
+        if let Some(holder) = self.find_holder(candidate) {
+            return Some(holder.relation);
+        }
+        let text = BusinessDate::split_id(&candidate.id).1;
+        let is_uetr = [&self.own, &self.original]
+            .iter()
+            .any(|claim| claim.find_uetr().map(str::as_bytes) == Some(text));
+        // A later claim with the same memo may describe the candidate, in more detail than its payload.
+        let has_rival = self
+            .find_blocker()
+            .and_then(|holder| holder.claim.as_ref())
+            .is_some_and(|claim| claim.paid_as.as_bytes() == text && claim.memo == self.own.memo);
+        let is_ambiguous = has_rival
+            || difference.has_other_characters
+            || (!is_uetr && (difference.has_other_date || difference.has_other_bank));
+        Some(if is_ambiguous { Relation::Ambiguous } else { Relation::Same })
+    }
+
+    /// Returns the outcome that the most significant of `candidates` implies.
+    fn decide_outcome(
+        &self,
+        candidates: &[Candidate],
+        payloads: &BTreeMap<Position, Vec<u8>>,
+    ) -> Option<TransferOutcome> {
+        let related = candidates.iter().filter_map(|candidate| {
+            let payload = payloads.get(&candidate.position).map(Vec::as_slice);
+            Some((candidate, payload, self.compare_with_candidate(candidate, payload)?))
+        });
+        let may_be_paid = |candidate: &Candidate| {
+            candidate.result.is_none_or(|result| result == ResultCode::SUCCESS)
+        };
+        let (candidate, payload, relation) = related
+            .filter(|(candidate, ..)| may_be_paid(candidate) || !candidate.is_instruction)
+            .min_by_key(|&(candidate, _, relation)| {
+                let is_alias =
+                    BusinessDate::split_id(&candidate.id).1 != self.own.paid_as.as_bytes();
+                (relation == Relation::Different, !may_be_paid(candidate), relation, is_alias)
+            })?;
+        let Candidate { position, result, .. } = *candidate;
+        let id = candidate.id.clone();
+        let is_cancelled = result == Some(Rejection::Cancelled.into())
+            || payload.is_some_and(|payload| {
+                matches!(Operation::decode(payload), Ok((Operation::Cancel {}, _)))
+            });
+        let result_name = result.map_or("no result yet", get_result_name);
+        let subject = format!("{} at position {position} ({result_name})", QuotedId(&id));
+        let (status, cause) = match relation {
+            Relation::Same => {
+                return Some(TransferOutcome {
+                    id,
+                    status: SubmitStatus::Duplicate(position),
+                    result,
+                    cause: None,
+                });
+            }
+            _ if is_cancelled => (
+                SubmitStatus::Conflict(position),
+                format!("{} was cancelled at position {position}", QuotedId(&id)),
+            ),
+            Relation::Ambiguous if may_be_paid(candidate) => {
+                let doubt = if payload.is_some() {
+                    "may be this payment"
+                } else {
+                    "is no longer in the history"
+                };
+                (
+                    SubmitStatus::Unknown,
+                    format!("not paid again, since {subject} {doubt}; {NEW_REFERENCES_ADVICE}"),
+                )
+            }
+            _ => (
+                SubmitStatus::Conflict(position),
+                format!(
+                    "it shares a reference with {subject}, which has other content; {NEW_REFERENCES_ADVICE}"
+                ),
+            ),
+        };
+        Some(TransferOutcome { id, status, result: None, cause: Some(cause) })
+    }
+
+    /// Returns the resolution of a search without a related transaction.
+    fn resolve_from_claims(&self, has_dated_ids: bool) -> Resolution {
+        let id = self.original.scope_id(&self.original.paid_as, has_dated_ids);
+        let (status, cause) = match (self.refusal, self.find_blocker()) {
+            (None, None) => return Resolution::Open { id, is_claimed: !self.holders.is_empty() },
+            (Some(status), _) => (status, None),
+            (None, Some(&Holder { position, relation, ref claim })) => {
+                let (status, description) = match (relation, claim) {
+                    (Relation::Different, _) => {
+                        (SubmitStatus::Conflict(position), "has other content")
+                    }
+                    (_, Some(_)) => {
+                        (SubmitStatus::Unknown, "is not paid yet, and may be this payment")
+                    }
+                    (_, None) => (SubmitStatus::Unknown, "is no longer in the history"),
+                };
+                let name =
+                    claim.as_ref().map(|claim| format!(" {:?}", claim.paid_as)).unwrap_or_default();
+                let cause = format!(
+                    "it shares a reference with the transfer{name} that was claimed at position {position}, which \
+                     {description}; {NEW_REFERENCES_ADVICE}"
+                );
+                (status, Some(cause))
+            }
+        };
+        Resolution::Decided(TransferOutcome { id, status, result: None, cause })
+    }
+}
+
+impl<O: Order> Resolver<'_, O> {
+    pub(super) async fn find_payments(
+        &mut self,
+        searches: &[Search<'_>],
+    ) -> Result<Vec<Resolution>, String> {
+        let (has_dated_ids, today, mode) =
+            (self.message.has_dated_ids, self.message.today, self.mode);
+        let mut candidates = Vec::from_iter(searches.iter().map(|_| Vec::new()));
+        self.add_candidates(searches, &mut candidates, |search, _| {
+            search.list_aliases(has_dated_ids, today)
+        })
+        .await?;
+        let is_original =
+            |search: &Search<'_>| search.own == search.original && search.find_blocker().is_none();
+        // Most transfers are new. Their submission shows whether their own ID is taken.
+        self.add_candidates(searches, &mut candidates, |search, aliases| {
+            match mode == ResolutionMode::Claim && aliases.is_empty() && is_original(search) {
+                true => Vec::new(),
+                false => search.list_payment_ids(has_dated_ids),
+            }
+        })
+        .await?;
+        let positions = candidates.iter().flatten().map(|candidate| candidate.position);
+        let payloads = self.order.read_payloads(&positions.collect()).await?;
+        Ok(Vec::from_iter(searches.iter().zip(candidates).map(|(search, candidates)| {
+            let id = search.own.scope_id(&search.own.paid_as, has_dated_ids);
+            // The cluster compares payloads even if the history lacks them, and a taken ID pays nothing.
+            let needs_submission = candidates.iter().any(|candidate| {
+                candidate.id == id
+                    && !payloads.contains_key(&candidate.position)
+                    && search
+                        .find_holder(candidate)
+                        .is_none_or(|holder| holder.relation == Relation::Same)
+            });
+            if mode == ResolutionMode::Claim && needs_submission {
+                return Resolution::Open { id, is_claimed: true };
+            }
+            let outcome = search.decide_outcome(&candidates, &payloads);
+            outcome.map_or_else(|| search.resolve_from_claims(has_dated_ids), Resolution::Decided)
+        })))
+    }
+
+    /// Looks up the IDs that `list_ids` gives for each search and its candidates, and adds those that are ordered.
+    async fn add_candidates(
+        &mut self,
+        searches: &[Search<'_>],
+        candidates: &mut [Vec<Candidate>],
+        list_ids: impl Fn(&Search<'_>, &[Candidate]) -> Vec<(Vec<u8>, bool)>,
+    ) -> Result<(), String> {
+        let (mut ids, mut owners) = (Vec::new(), Vec::new());
+        for (index, search) in
+            searches.iter().enumerate().filter(|(_, search)| search.refusal.is_none())
+        {
+            for (id, is_instruction) in list_ids(search, &candidates[index]) {
+                ids.push(id);
+                owners.push((index, is_instruction));
+            }
+        }
+        let statuses = self.order.look_up_ids(&ids).await?;
+        for ((id, (index, is_instruction)), status) in ids.into_iter().zip(owners).zip(statuses) {
+            let IdStatus::Final { position, result, time } = status else { continue };
+            // No payment is settled more than a day before its date.
+            let is_earlier_payment = (time.zip(searches[index].own.settlement_date))
+                .is_some_and(|(time, date)| time.to_unix_day() + 1 < date.0.into());
+            if !(is_instruction && is_earlier_payment) {
+                candidates[index].push(Candidate { id, position, result, is_instruction });
+            }
+        }
+        Ok(())
+    }
+}

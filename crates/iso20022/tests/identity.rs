@@ -1,0 +1,311 @@
+//! Submits versions of transfers to a model of the order, one after the other and in random interleavings.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
+use std::task::{Context, Poll, Waker};
+
+use futures_util::FutureExt;
+use lanecast_iso20022::*;
+use lanecast_ledger::{AccountId, BusinessDate, Operation, Rejection};
+use lanecast_postings::Posting;
+use lanecast_protocol::{IdStatus, Position, ResultCode, SubmitStatus};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+const ACCOUNTS: &str =
+    "identifier,account,currency\nAAAADEFF,10,EUR\nBBBBFRPP,20,EUR\nCCCCITMM,30,EUR\n";
+
+/// Reads a message with one transfer. Each word of `version` is a letter and a value: `I`, `T` and `U` for
+/// references, `M` for `MsgId`, `D` for the settlement date in days from 2026-01-01, `A` for the amount, `S` for the
+/// ultimate creditor, `B` for another creditor agent, and `C` for the account that the map gives the usual one.
+fn read_version(version: &str, has_dated_ids: bool) -> Message {
+    let find_value = |letter| version.split(' ').find_map(|word| word.strip_prefix(letter));
+    let format_element =
+        |name, value: Option<String>| value.map(|value| format!("<{name}>{value}</{name}>"));
+    let references = [
+        format_element("InstrId", find_value('I').map(|value| format!("instruction-{value}"))),
+        format_element("TxId", find_value('T').map(|value| format!("pay-{value}"))),
+        format_element(
+            "UETR",
+            find_value('U').map(|value| format!("3f2b8c1e-5a47-4d09-9b6e-{value:0>12}")),
+        ),
+    ];
+    let first_date: BusinessDate = "2026-01-01".parse().unwrap();
+    let text = format!(
+        "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08\"><FIToFICstmrCdtTrf><GrpHdr>\
+         <MsgId>file-{}</MsgId><NbOfTxs>1</NbOfTxs><IntrBkSttlmDt>{}</IntrBkSttlmDt></GrpHdr><CdtTrfTxInf>\
+         <PmtId>{}</PmtId><IntrBkSttlmAmt Ccy=\"EUR\">{}</IntrBkSttlmAmt>\
+         <DbtrAgt><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></DbtrAgt>\
+         <CdtrAgt><FinInstnId><BICFI>{}</BICFI></FinInstnId></CdtrAgt><UltmtCdtr><Nm>Shop {}</Nm></UltmtCdtr>\
+         </CdtTrfTxInf></FIToFICstmrCdtTrf></Document>",
+        find_value('M').unwrap_or("1"),
+        BusinessDate(first_date.0 + find_value('D').map_or(0, |days| days.parse().unwrap())),
+        String::from_iter(references.into_iter().flatten()),
+        find_value('A').unwrap_or("1"),
+        find_value('B').map_or("BBBBFRPP", |_| "CCCCITMM"),
+        find_value('S').unwrap_or("1"),
+    );
+    let accounts = ACCOUNTS.replace("20", find_value('C').unwrap_or("20"));
+    let map = AccountMap::read_csv(accounts.as_bytes(), &Default::default()).unwrap();
+    let today = BusinessDate(first_date.0 + 400);
+    let options = ReadOptions { map: &map, encoding: None, file_bytes: None, today, has_dated_ids };
+    let message = Message::read_xml(text.as_bytes(), options).unwrap();
+    assert_eq!(message.list_errors().next(), None);
+    message
+}
+
+#[derive(Default)]
+struct ModelOrder {
+    postings: RefCell<Vec<Posting>>,
+    /// The payloads below this position are discarded.
+    history_start: Position,
+}
+
+/// Lets the scheduler run another submitter, or drop this one.
+async fn yield_once() {
+    let mut has_yielded = false;
+    poll_fn(
+        |_| if std::mem::replace(&mut has_yielded, true) { Poll::Ready(()) } else { Poll::Pending },
+    )
+    .await
+}
+
+fn is_transfer(posting: &Posting) -> bool {
+    matches!(Operation::decode(&posting.payload), Ok((Operation::Transfer { .. }, _)))
+}
+
+impl ModelOrder {
+    fn find_position(&self, id: &[u8]) -> Option<usize> {
+        self.postings.borrow().iter().position(|posting| posting.id == id)
+    }
+
+    fn submit_posting(&self, posting: Posting) -> SubmitStatus {
+        let (index, mut postings) = (self.find_position(&posting.id), self.postings.borrow_mut());
+        let position = Position(index.unwrap_or(postings.len()) as u64);
+        match index {
+            Some(index) if postings[index] == posting => SubmitStatus::Duplicate(position),
+            Some(_) => SubmitStatus::Conflict(position),
+            None => {
+                postings.push(posting);
+                SubmitStatus::Ordered(position)
+            }
+        }
+    }
+
+    fn list_payments(&self) -> Vec<Posting> {
+        self.postings.borrow().iter().filter(|posting| is_transfer(posting)).cloned().collect()
+    }
+
+    /// Does what `lanecast submit` does, and returns the `TxSts`.
+    async fn submit_version(&self, version: &str, has_dated_ids: bool) -> &'static str {
+        let (message, mut order) = (read_version(version, has_dated_ids), self);
+        let transfer = &message.transfers[0];
+        for mode in [ResolutionMode::Claim, ResolutionMode::Read] {
+            match resolve_transfers(&mut order, &message, &[transfer], mode)
+                .await
+                .unwrap()
+                .remove(0)
+                .unwrap()
+            {
+                Resolution::Decided(outcome) => return outcome.get_status_code(),
+                Resolution::Open { id, .. } => {
+                    assert_eq!(mode, ResolutionMode::Claim);
+                    yield_once().await;
+                    if self.submit_posting(transfer.build_posting(id).unwrap()).is_acknowledged() {
+                        return "ACSC";
+                    }
+                }
+            }
+        }
+        unreachable!("a conflict is decided")
+    }
+
+    /// Runs one step. With the word `old`, it submits as release 0.4.0 does; `ids_and_payloads_are_stable` has
+    /// that release's bytes.
+    fn run_step(&self, version: &str, has_dated_ids: bool) -> &'static str {
+        if version.contains("old") {
+            let transfer = &read_version(version, has_dated_ids).transfers[0];
+            let posting =
+                transfer.build_posting(transfer.build_id(has_dated_ids).unwrap()).unwrap();
+            return if self.submit_posting(posting).is_acknowledged() { "ACSC" } else { "RJCT" };
+        }
+        let mut submission = self.submit_version(version, has_dated_ids).boxed_local();
+        std::iter::repeat_with(|| submission.as_mut().now_or_never()).flatten().next().unwrap()
+    }
+
+    /// Each of `steps` is a version and its expected status. Each is submitted twice.
+    fn check_steps(&self, steps: &str, has_dated_ids: bool, payment_count: usize) {
+        for step in steps.split(", ").chain(steps.split(", ")) {
+            let (version, expected) = step.rsplit_once(' ').unwrap();
+            assert_eq!(self.run_step(version, has_dated_ids), expected, "{step} of {steps}");
+        }
+        assert_eq!(self.list_payments().len(), payment_count, "{steps}");
+    }
+}
+
+impl Order for &ModelOrder {
+    async fn submit_postings(
+        &mut self,
+        postings: Vec<(u64, Posting)>,
+    ) -> Result<Vec<SubmitStatus>, String> {
+        yield_once().await;
+        Ok(postings.into_iter().map(|(_, posting)| self.submit_posting(posting)).collect())
+    }
+
+    async fn look_up_ids(&mut self, ids: &[Vec<u8>]) -> Result<Vec<IdStatus>, String> {
+        yield_once().await;
+        let build_status = |id: &Vec<u8>| match self.find_position(id) {
+            Some(index) => {
+                let is_posted = is_transfer(&self.postings.borrow()[index]);
+                let result =
+                    Some(if is_posted { ResultCode::SUCCESS } else { Rejection::Cancelled.into() });
+                IdStatus::Final { position: Position(index as u64), result, time: None }
+            }
+            None => IdStatus::NotSeen { as_of: Position(self.postings.borrow().len() as u64) },
+        };
+        Ok(ids.iter().map(build_status).collect())
+    }
+
+    async fn read_payloads(
+        &mut self,
+        positions: &BTreeSet<Position>,
+    ) -> Result<BTreeMap<Position, Vec<u8>>, String> {
+        let read_payload = |&position: &Position| {
+            (position, self.postings.borrow()[position.0 as usize].payload.clone())
+        };
+        Ok(positions.range(self.history_start..).map(read_payload).collect())
+    }
+}
+
+#[test]
+fn a_resend_is_settled_and_not_paid_again() {
+    for steps in [
+        "T1 ACSC, T1 U1 ACSC, U1 ACSC, T2 U1 ACSC, T2 ACSC",
+        "T1 U1 ACSC, T1 ACSC, T1 U2 ACSC, U2 M2 ACSC",
+        "U1 ACSC, T1 U1 ACSC, T1 ACSC",
+        "I1 ACSC, I1 U1 ACSC, I1 U2 ACSC, I1 T1 ACSC",
+        "I1 T1 ACSC, I1 U1 ACSC, I1 ACSC",
+        "T1 ACSC, T1 M2 ACSC, T1 D1 ACSC, T1 C21 ACSC",
+        "U1 ACSC, U1 M2 D1 C21 ACSC",
+    ] {
+        ModelOrder::default().check_steps(steps, false, 1);
+    }
+    ModelOrder::default().check_steps(
+        "T1 U1 ACSC, T1 U1 D1 ACSC, T1 D1 ACSC, U1 M2 D399 ACSC",
+        true,
+        1,
+    );
+    ModelOrder::default().check_steps("U1 D399 ACSC, U1 D40 ACSC", true, 1);
+}
+
+#[test]
+fn another_payment_is_paid_or_refused_but_never_shares_a_settlement() {
+    for (steps, payment_count) in [
+        ("I1 ACSC, I1 M2 S2 RJCT", 1),
+        ("I1 ACSC, I1 M2 PDNG", 1),
+        ("T1 ACSC, T1 M2 S2 RJCT, T1 M2 B1 RJCT, T1 A2 RJCT, T1 U1 A2 RJCT", 1),
+        ("T1 U1 ACSC, U1 A2 RJCT, U1 S2 PDNG", 1),
+        ("U1 ACSC, T1 U1 ACSC, T1 M2 S2 PDNG", 1),
+        ("old T1 ACSC, T1 ACSC, T1 M2 S2 PDNG", 1),
+        ("T1 ACSC, T1 M2 D30 PDNG", 1),
+        ("T1 U1 ACSC, T1 U2 M2 PDNG", 1),
+        ("I1 T1 ACSC, I1 T2 ACSC", 2),
+        ("I1 U1 ACSC, I1 U2 M2 ACSC, U3 ACSC", 3),
+    ] {
+        ModelOrder::default().check_steps(steps, false, payment_count);
+    }
+    ModelOrder::default().check_steps("T1 ACSC, T1 D1 ACSC", true, 2);
+}
+
+#[test]
+fn a_transfer_that_the_previous_release_settled_stays_settled() {
+    for (steps, payment_count) in [
+        ("old T1 ACSC, T1 ACSC, T1 U1 ACSC, U1 ACSC", 1),
+        ("old T1 ACSC, T1 U1 ACSC, T1 ACSC", 1),
+        ("old T1 U1 ACSC, T1 U1 ACSC, T1 ACSC, T1 U2 ACSC", 1),
+        ("old U1 ACSC, U1 C21 D1 ACSC", 1),
+        ("old T1 ACSC, T1 A2 RJCT, T1 ACSC, T1 U1 ACSC, T1 B1 PDNG", 1),
+        ("old I1 ACSC, I1 U1 PDNG, I1 U2 A2 ACSC", 2),
+        ("old T1 U1 ACSC, old T1 U2 A2 ACSC, T1 U1 ACSC, T1 U2 A2 ACSC", 2),
+        ("T1 U1 ACSC, old T1 U1 ACSC", 1),
+    ] {
+        ModelOrder::default().check_steps(steps, false, payment_count);
+    }
+    ModelOrder::default().check_steps("old U1 ACSC, U1 D7 ACSC, U1 ACSC", true, 1);
+}
+
+#[test]
+fn a_cancelled_reference_is_never_paid() {
+    let (order, mut payload) = (ModelOrder::default(), Vec::new());
+    Operation::Cancel {}.encode(&[], &mut payload);
+    order.submit_posting(Posting { id: b"pay-1".into(), payload });
+    order.check_steps("T1 U1 RJCT, T1 RJCT, U1 RJCT", false, 0);
+}
+
+#[test]
+fn a_discarded_history_causes_no_payment_and_no_rejection() {
+    let order = ModelOrder { history_start: Position(u64::MAX), ..ModelOrder::default() };
+    order.check_steps("T1 U1 ACSC, T1 PDNG, T1 U2 PDNG, T1 U1 C21 PDNG", false, 1);
+    order.check_steps("old T3 U3 ACSC, T3 U3 ACSC, old T4 ACSC, T4 U4 PDNG", false, 3);
+}
+
+/// Claims are in the order for good.
+#[test]
+fn claims_are_stable() {
+    let order = ModelOrder::default();
+    order.run_step("I1 T1 U1", false);
+    let postings = order.postings.borrow();
+    let ids = Vec::from_iter(postings.iter().map(|posting| str::from_utf8(&posting.id).unwrap()));
+    assert_eq!(
+        ids,
+        [
+            "claim-11c1edd6c37353735adda0560eaee9b6",
+            "claim-438dd324f126d3640f1159c953ec1103",
+            "claim-ca3b339dd797f22701fc500e3f9d6f37",
+            "3f2b8c1e-5a47-4d09-9b6e-000000000001"
+        ]
+    );
+    assert_eq!(
+        str::from_utf8(&postings[0].payload).unwrap(),
+        concat!(
+            "\u{11}",
+            r#"{"paid_as":"3f2b8c1e-5a47-4d09-9b6e-000000000001","message_id":"file-1","tx_id":"pay-1","settlement_date":"2026-01-01","content":"f29793ca26d3226fb2715094096c1b8b","memo":"05e055eda4bb2113aa8a1eccb8617fef","instruction":"d976c89a470f0d07e07247cf863a567e"}"#
+        )
+    );
+    let leg = Operation::Transfer { debit: AccountId(10), credit: AccountId(20), amount: 100 };
+    assert_eq!(Operation::decode(&postings[3].payload).unwrap().0, leg);
+}
+
+/// All versions of a set share one reference. Some submitters are killed, and all versions are then submitted again.
+#[test]
+fn concurrent_and_killed_submitters_pay_once() {
+    let version_sets: [(&[&str], bool); 5] = [
+        (&["T1", "T1 U1", "T1 U2", "I1 T1 U1", "T1 C21"], false),
+        (&["U1", "T1 U1", "T2 U1 M2", "I1 U1 D1"], false),
+        (&["I1", "I1 U1", "I1 U2", "I1 T1"], false),
+        (&["U1", "T1 U1 D1", "U1 D40", "T1 U1 D41", "U1 D399"], true),
+        (&["T1", "T1 U1", "T1 U2"], true),
+    ];
+    for seed in 0..2000 {
+        let (mut random, order) = (StdRng::seed_from_u64(seed), ModelOrder::default());
+        let (versions, has_dated_ids) = version_sets[seed as usize % version_sets.len()];
+        let start_submitter = |version| order.submit_version(version, has_dated_ids).boxed_local();
+        let mut submitters = Vec::from_iter(versions.iter().copied().map(start_submitter));
+        while !submitters.is_empty() {
+            let index = random.random_range(0..submitters.len());
+            let poll = submitters[index].poll_unpin(&mut Context::from_waker(Waker::noop()));
+            if let Poll::Ready(status) = poll {
+                assert_eq!((status, order.list_payments().len()), ("ACSC", 1), "seed={seed}");
+            }
+            if poll.is_ready() || random.random_bool(0.1) {
+                drop(submitters.swap_remove(index));
+            }
+        }
+        for version in versions.iter().cycle().skip(random.random_range(0..5)).take(versions.len())
+        {
+            assert_eq!(order.run_step(version, has_dated_ids), "ACSC", "seed={seed} {version}");
+        }
+        assert_eq!(order.list_payments().len(), 1, "seed={seed}");
+    }
+}

@@ -1,0 +1,63 @@
+//! One payment has one identity, whichever release, map and references submit it.
+
+use super::*;
+
+const UETR: &str = "<UETR>7a1c9d52-0b3e-4f68-8a14-2d5e6f708192</UETR>";
+/// The transactions that release 0.4.0 submits for the example.
+const RELEASED_ROWS: &str = r#"{"transaction_id":"pay-1","operation":"transfer","debit":10,"credit":21,"amount":250,"memo":"{\"end_to_end_id\":\"invoice-1\",\"settlement_date\":\"2026-03-31\",\"debtor\":\"Café & Bar\",\"debtor_account\":\"DE89370400440532013000\",\"creditor\":\"Bakery\",\"creditor_account\":\"FR1420041010050500013M02606\",\"remittance\":\"Bread\"}"}
+{"transaction_id":"3f2b8c1e-5a47-4d09-9b6e-7c1d2e8f4a30","operation":"transfer","debit":10,"credit":20,"amount":90000,"memo":"{\"end_to_end_id\":\"invoice-2\",\"settlement_date\":\"2026-03-31\",\"debtor\":\"Tenant\",\"creditor\":\"Landlord\",\"creditor_account\":\"4711\"}"}
+"#;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn settled_transfer_stays_settled_and_is_not_paid_again() {
+    let (mut cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let write_file = |name, text: &str| fs::write(directory.path().join(name), text).unwrap();
+    let run_client = async |arguments: &str, exit_code| {
+        let mut command = cluster.build_command(arguments);
+        run_command(command.current_dir(&directory).env("LANECAST_CLIENT", "bank-1"), exit_code)
+            .await
+    };
+    let submit_message = async |message: &str, accounts: &str, flags: &str, exit_code| {
+        write_file("a.xml", message);
+        write_file("a.csv", accounts);
+        run_client(&format!("submit a.xml --account-map a.csv {flags}"), exit_code).await
+    };
+    write_file("released.jsonl", RELEASED_ROWS);
+    run_client("submit released.jsonl", 0).await;
+
+    let with_uetr = PAYMENTS.replace("</TxId>", &format!("</TxId>{UETR}"));
+    let (without_iban, without_bank) =
+        (ACCOUNTS.replace("FR14", "X"), ACCOUNTS.replace("BBBBFRPP", "X"));
+    let mut positions = Vec::new();
+    for (message, accounts) in [
+        (PAYMENTS, without_bank.as_str()),
+        (&with_uetr, ACCOUNTS),
+        (PAYMENTS, ACCOUNTS),
+        (PAYMENTS, &without_iban),
+        (&PAYMENTS.replace("CLRG", "INDA").replace("<TxId>pay-1</TxId>", UETR), ACCOUNTS),
+    ] {
+        let (report, _) = submit_message(message, accounts, "", 0).await;
+        assert_eq!(find_texts(&report, "TxSts"), ["ACSC", "RJCT"], "{report}");
+        assert_eq!(find_texts(&report, "Cd").last().unwrap(), "AM04");
+        positions.push(find_texts(&report, "ClrSysRef"));
+    }
+    positions.dedup();
+    assert_eq!(positions.len(), 1, "{positions:?}");
+
+    let (report, errors) = submit_message(PAYMENTS, ACCOUNTS, "--client operator", 2).await;
+    assert!(report.is_empty() && errors.contains("account 10 belongs to client 1"), "{errors}");
+
+    // The first transfer's claim is new, and its ID is taken. The second waits for it.
+    write_file("other.csv", "transaction_id,debit,credit,amount\npay-2,10,20,1\n");
+    run_client("submit other.csv", 0).await;
+    let message = PAYMENTS.replace("pay-1", "pay-2").replace("3f2b", "4f2b");
+    let (report, _) = submit_message(&message, ACCOUNTS, "--sequential", 1).await;
+    assert_eq!(find_texts(&report, "Cd"), ["AM05", "AM04"]);
+
+    let order = cluster.verify_order_with_rules(&[], find_claim_result).await;
+    assert!(
+        order.balances.contains(&(21, 250)) && order.balances.contains(&(20, 1)),
+        "{:?}",
+        order.balances
+    );
+}
