@@ -113,7 +113,7 @@ impl fmt::Display for SimilarId {
         if self.is_claim {
             return formatter.write_str(
                 "this ID is a reference of a pacs.008 transfer, which may be paid under another ID; \
-                 `lanecast lookup` and `lanecast cancel` read that message with --file",
+                 `lanecast lookup` and `lanecast cancel` read that message with --file and --account-map",
             );
         }
         let (date, id) = BusinessDate::split_id(&self.id);

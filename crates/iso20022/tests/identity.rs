@@ -108,7 +108,9 @@ impl ModelOrder {
                 .remove(0)
                 .unwrap()
             {
-                Resolution::Decided(outcome) => return outcome.get_status_code(),
+                Resolution::Decided(outcome) | Resolution::Cancelled(outcome) => {
+                    return outcome.get_status_code();
+                }
                 Resolution::Open { id, .. } => {
                     assert_eq!(mode, ResolutionMode::Claim);
                     yield_once().await;

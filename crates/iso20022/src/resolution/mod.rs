@@ -50,6 +50,8 @@ pub enum Resolution {
         is_claimed: bool,
     },
     Decided(TransferOutcome),
+    /// The outcome is a conflict with the cancellation under its ID.
+    Cancelled(TransferOutcome),
 }
 
 /// A claim in the order.

@@ -102,12 +102,12 @@ impl Search<'_> {
         Some(if is_ambiguous { Relation::Ambiguous } else { Relation::Same })
     }
 
-    /// Returns the outcome that the most significant of `candidates` implies.
-    fn decide_outcome(
+    /// Returns the resolution that the most significant of `candidates` implies.
+    fn resolve_from_candidates(
         &self,
         candidates: &[Candidate],
         payloads: &BTreeMap<Position, Vec<u8>>,
-    ) -> Option<TransferOutcome> {
+    ) -> Option<Resolution> {
         let related = candidates.iter().filter_map(|candidate| {
             let payload = payloads.get(&candidate.position).map(Vec::as_slice);
             Some((candidate, payload, self.compare_with_candidate(candidate, payload)?))
@@ -132,12 +132,12 @@ impl Search<'_> {
         let subject = format!("{} at position {position} ({result_name})", QuotedId(&id));
         let (status, cause) = match relation {
             Relation::Same => {
-                return Some(TransferOutcome {
+                return Some(Resolution::Decided(TransferOutcome {
                     id,
                     status: SubmitStatus::Duplicate(position),
                     result,
                     cause: None,
-                });
+                }));
             }
             _ if is_cancelled => (
                 SubmitStatus::Conflict(position),
@@ -161,7 +161,12 @@ impl Search<'_> {
                 ),
             ),
         };
-        Some(TransferOutcome { id, status, result: None, cause: Some(cause) })
+        let outcome = TransferOutcome { id, status, result: None, cause: Some(cause) };
+        Some(if is_cancelled {
+            Resolution::Cancelled(outcome)
+        } else {
+            Resolution::Decided(outcome)
+        })
     }
 
     /// Returns the resolution of a search without a related transaction.
@@ -230,8 +235,8 @@ impl<O: Order> Resolver<'_, O> {
             if mode == ResolutionMode::Claim && needs_submission {
                 return Resolution::Open { id, is_claimed: true };
             }
-            let outcome = search.decide_outcome(&candidates, &payloads);
-            outcome.map_or_else(|| search.resolve_from_claims(has_dated_ids), Resolution::Decided)
+            let resolution = search.resolve_from_candidates(&candidates, &payloads);
+            resolution.unwrap_or_else(|| search.resolve_from_claims(has_dated_ids))
         })))
     }
 

@@ -2,7 +2,7 @@
 //! first submits a cancellation under each that is not ordered.
 
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
@@ -15,8 +15,10 @@ use lanecast_protocol::{BusinessDate, ClientId, Epoch, IdStatus};
 use super::account_cache::AccountCache;
 use super::client_flags::{ClientFlags, build_runtime};
 use super::id_checks::{IdChecks, RowRefusals, describe_similar_ids};
+use super::iso_files::{load_account_map, read_message};
 use super::posting_input::{Input, InputFlags, RowReceiver};
 use super::row_output::{AnswerPrinter, RowFormat, print_message};
+use super::submit::resolve_payment_ids;
 
 /// The most rows per call of the client, which splits them into requests.
 const CALL_ROW_COUNT_MAX: usize = 1 << 16;
@@ -41,9 +43,15 @@ pub struct Arguments {
     /// The transaction IDs. Without them and --file, standard input is read.
     #[arg(value_name = "ID", conflicts_with = "file")]
     ids: Vec<String>,
-    /// A file with one ID per line, or CSV or JSON Lines with the field transaction_id.
+    /// A file with one ID per line, CSV or JSON Lines with the field transaction_id, or a pacs.008.
     #[arg(long, short, value_name = "FILE")]
     file: Option<PathBuf>,
+    /// The input is a pacs.008. This is its account map, as for submit.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["ids", "id_date", "owner", "exact_ids"])]
+    account_map: Option<PathBuf>,
+    /// Each ID of the pacs.008 has its IntrBkSttlmDt, as for submit.
+    #[arg(long, requires = "account_map")]
+    dated_ids: bool,
     /// The business date of the IDs that have no transaction_id_date, such as 2026-03-31.
     #[arg(long, value_name = "DATE")]
     id_date: Option<BusinessDate>,
@@ -64,7 +72,7 @@ pub struct Arguments {
 
 impl Arguments {
     fn build_checks(&self, client_id: ClientId, cancels_ids: bool) -> Option<IdChecks> {
-        if self.exact_ids || self.owner.is_some() {
+        if self.exact_ids || self.owner.is_some() || self.account_map.is_some() {
             return None;
         }
         let (identity, is_typed) = (&self.client.identity, !self.ids.is_empty());
@@ -123,9 +131,10 @@ async fn print_statuses(arguments: Arguments, cancels_ids: bool) -> anyhow::Resu
         has_unchecked_id: false,
         printed_epoch: None,
     };
-    let is_answered = match arguments.ids.is_empty() {
-        true => lookup.answer_input(&arguments).await?,
-        false => lookup.answer_arguments(&arguments).await?,
+    let is_answered = match (&arguments.account_map, arguments.ids.is_empty()) {
+        (Some(map_path), _) => lookup.answer_message(&arguments, map_path).await.map(|()| true)?,
+        (None, true) => lookup.answer_input(&arguments).await?,
+        (None, false) => lookup.answer_arguments(&arguments).await?,
     };
     lookup.progress.finish_and_clear();
     lookup.printer.writer.flush()?;
@@ -198,6 +207,22 @@ impl Lookup {
         }
         let Some(pass) = pass else { return Ok(false) };
         self.answer_batches(spawn_parser(input), pass).await.map(|()| true)
+    }
+
+    async fn answer_message(
+        &mut self,
+        arguments: &Arguments,
+        map_path: &Path,
+    ) -> anyhow::Result<()> {
+        let (input, options) =
+            (Input::open(arguments.file.as_deref())?, arguments.input.build_options(self.owner));
+        let map = load_account_map(map_path, &options)?;
+        self.progress = input.progress.clone();
+        let message = read_message(input, &map, options.encoding, arguments.dated_ids)?;
+        let (rows, epoch) =
+            resolve_payment_ids(&arguments.client, &map, &message, self.client.is_some()).await?;
+        self.printed_epoch = epoch;
+        self.answer_rows(rows, Pass::Answer).await
     }
 
     async fn answer_batches(

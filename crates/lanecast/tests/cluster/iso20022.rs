@@ -21,7 +21,8 @@ fn find_texts(document: &str, name: &str) -> Vec<String> {
 
 /// The serial reference has no `cancel`.
 fn find_claim_result(posting: &Posting) -> Option<&'static str> {
-    posting.id.starts_with(b"claim-").then_some("cancelled")
+    matches!(Operation::decode(&posting.payload), Ok((Operation::Cancel {}, _)))
+        .then_some("cancelled")
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

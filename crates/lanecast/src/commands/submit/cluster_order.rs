@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::ensure;
 use indicatif::ProgressBar;
 use lanecast_client::{ClientError, EventReceiver, Reader, Submitter, Tail, open_pipeline};
-use lanecast_iso20022::{Message, Order, Resolution, ResolutionMode, Transfer, resolve_transfers};
+use lanecast_iso20022::{
+    AccountMap, Message, Order, Resolution, ResolutionMode, Transfer, resolve_transfers,
+};
 use lanecast_postings::{Posting, Row};
-use lanecast_protocol::{ClusterConfig, Epoch, ErrorKind, IdStatus, Position, SubmitStatus};
+use lanecast_protocol::{ClientId, ClusterConfig, Epoch, IdStatus, Position, SubmitStatus};
 use lanecast_transport::ClientCredentials;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -16,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::submission::{CollectedOutcome, Submission, build_restore_error};
 use super::{CONNECT_TIMEOUT_MAX, QUEUED_ROW_COUNT_MAX};
 use crate::commands::client_flags::ClientFlags;
+use crate::commands::iso_files::check_mapped_accounts;
 use crate::commands::posting_input::InputRow;
 
 /// The most transfers that are resolved together.
@@ -30,17 +34,19 @@ pub type ClientFiles = (Arc<ClusterConfig>, ClientCredentials);
 pub struct ClusterOrder {
     submitter: Submitter,
     events: EventReceiver,
-    pub reader: Reader,
-    /// The end of the order when it was opened.
-    pub head: Position,
-    epoch: Option<Epoch>,
+    reader: Reader,
+    pub epoch: Option<Epoch>,
     deadline: Duration,
 }
 
 impl ClusterOrder {
+    /// Requires that the client is the payer of `message`: IDs are per client, so another one would miss the payer's
+    /// earlier submissions.
     pub async fn connect(
         flags: &ClientFlags,
         (config, credentials): &ClientFiles,
+        map: &AccountMap,
+        message: &Message,
     ) -> anyhow::Result<ClusterOrder> {
         let options = flags.build_options();
         let deadline = options.deadline;
@@ -49,7 +55,15 @@ impl ClusterOrder {
         let mut reader = Reader::new(config.clone(), credentials, options)?;
         let head = reader.query_head_position().await?;
         let epoch = reader.get_lookup_epoch();
-        Ok(ClusterOrder { submitter, events, reader, head, epoch, deadline })
+        let (payer, accounts) =
+            (credentials.get_identity().client_id, message.list_debit_accounts());
+        ensure!(
+            payer != ClientId::OPERATOR || !accounts.is_empty(),
+            "the client is the operator, and the map has no debit account; name the bank with --client"
+        );
+        // The ledger requires that the credit account has the currency of the debit account.
+        check_mapped_accounts(&mut reader, head, map, &accounts, Some(payer)).await?;
+        Ok(ClusterOrder { submitter, events, reader, epoch, deadline })
     }
 
     /// Fails if a restore may have voided any answer so far.
@@ -142,16 +156,8 @@ impl Order for ClusterOrder {
             (Vec::from_iter(0..ids.len()), Instant::now() + self.deadline);
         while !indexes.is_empty() {
             let open_ids = Vec::from_iter(indexes.iter().map(|&index| &ids[index]));
-            let answers = match self.reader.look_up_ids(None, &open_ids).await {
-                Err(ClientError::Request {
-                    kind: ErrorKind::RateLimited { retry_after_ms },
-                    ..
-                }) => {
-                    sleep(Duration::from_millis(retry_after_ms.into())).await;
-                    continue;
-                }
-                answers => answers.map_err(|error| error.to_string())?,
-            };
+            let answers = self.reader.look_up_ids_within_rate_limit(None, &open_ids).await;
+            let answers = answers.map_err(|error| error.to_string())?;
             self.check_epoch().map_err(|error| error.to_string())?;
             indexes.iter().zip(answers).for_each(|(&index, answer)| statuses[index] = answer);
             indexes.retain(|&index| {

@@ -6,6 +6,7 @@ mod file_check;
 mod hold_pacing;
 mod pacs008;
 mod pacs008_answers;
+mod pacs008_ids;
 mod submission;
 
 use std::path::PathBuf;
@@ -20,6 +21,7 @@ use lanecast_protocol::ClientId;
 
 use self::currency_check::CurrencyCheck;
 use self::file_check::{FileCheck, is_valid_in_parts};
+pub use self::pacs008_ids::resolve_payment_ids;
 use self::submission::Submission;
 use super::client_flags::{ClientFlags, build_runtime};
 use super::posting_input::{Input, InputFlags};

@@ -3,19 +3,18 @@
 use std::path::Path;
 use std::process::ExitCode;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow};
 use indicatif::ProgressBar;
 use lanecast_iso20022::{
     AccountMap, Message, Resolution, ResolutionMode, Transfer, TransferOutcome,
     reject_repeated_payments,
 };
-use lanecast_postings::ReadOptions;
-use lanecast_protocol::{ClientId, Refusal, SubmitStatus};
+use lanecast_protocol::{Refusal, SubmitStatus};
 
 use super::Arguments;
 use super::cluster_order::{ClientFiles, ClusterOrder};
 use super::pacs008_answers::{print_outcomes, print_rejection};
-use crate::commands::iso_files::{check_mapped_accounts, load_account_map, read_message};
+use crate::commands::iso_files::{load_account_map, read_message};
 use crate::commands::posting_input::Input;
 
 struct MessageSubmission<'a> {
@@ -31,7 +30,6 @@ pub async fn submit_message(arguments: &Arguments, map_path: &Path) -> anyhow::R
     let input = Input::open(arguments.file.as_deref())?;
     let files = arguments.client.identity.load_files()?;
     let options = arguments.input.build_options(files.1.get_identity().client_id);
-    let options = ReadOptions { trusts_last_row: arguments.trust_last_row, ..options };
     let (map, progress) = (load_account_map(map_path, &options)?, input.progress.clone());
     let message = read_message(input, &map, options.encoding, arguments.dated_ids)?;
     progress.reset();
@@ -65,19 +63,8 @@ pub async fn submit_message(arguments: &Arguments, map_path: &Path) -> anyhow::R
 }
 
 impl MessageSubmission<'_> {
-    /// IDs are per client, so another client than the payer would miss the payer's earlier submissions.
     async fn open_order(&self) -> anyhow::Result<ClusterOrder> {
-        let mut order = ClusterOrder::connect(&self.arguments.client, &self.files).await?;
-        let (payer, accounts) =
-            (self.files.1.get_identity().client_id, self.message.list_debit_accounts());
-        ensure!(
-            payer != ClientId::OPERATOR || !accounts.is_empty(),
-            "the client is the operator, and the map has no debit account; name the bank with --client"
-        );
-        // The ledger requires that the credit account has the currency of the debit account.
-        check_mapped_accounts(&mut order.reader, order.head, &self.map, &accounts, Some(payer))
-            .await?;
-        Ok(order)
+        ClusterOrder::connect(&self.arguments.client, &self.files, &self.map, &self.message).await
     }
 
     fn build_pending_outcome(
@@ -128,7 +115,7 @@ impl MessageSubmission<'_> {
                     {
                         None
                     }
-                    Resolution::Decided(outcome) => Some(outcome),
+                    Resolution::Decided(outcome) | Resolution::Cancelled(outcome) => Some(outcome),
                 }))
             }
             Err(error) => {
@@ -162,7 +149,7 @@ impl MessageSubmission<'_> {
         let (mut outcomes, mut open_indexes, mut postings) = (Vec::new(), Vec::new(), Vec::new());
         for (transfer, resolution) in transfers.iter().zip(resolutions) {
             let outcome = match resolution.expect("a valid transfer is recognizable") {
-                Resolution::Decided(outcome) => outcome,
+                Resolution::Decided(outcome) | Resolution::Cancelled(outcome) => outcome,
                 Resolution::Open { id, .. } => {
                     let posting =
                         transfer.build_posting(id.clone()).expect("the transfer is valid");
@@ -195,7 +182,9 @@ impl MessageSubmission<'_> {
         {
             Ok(resolutions) => {
                 for (index, resolution) in conflict_indexes.into_iter().zip(resolutions) {
-                    if let Some(Resolution::Decided(outcome)) = resolution {
+                    if let Some(Resolution::Decided(outcome) | Resolution::Cancelled(outcome)) =
+                        resolution
+                    {
                         outcomes[index] = outcome;
                     }
                 }

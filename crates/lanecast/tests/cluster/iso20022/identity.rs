@@ -54,6 +54,25 @@ async fn settled_transfer_stays_settled_and_is_not_paid_again() {
     let (report, _) = submit_message(&message, ACCOUNTS, "--sequential", 1).await;
     assert_eq!(find_texts(&report, "Cd"), ["AM05", "AM04"]);
 
+    // A cancellation follows the claims, and holds for every later version.
+    let uetr = UETR.replace("7a1c", "8a1c");
+    write_file(
+        "b.xml",
+        &with_uetr.replace("3f2b", "5f2b").replace("<UETR>5f2b", "<TxId>pay-3</TxId><UETR>5f2b"),
+    );
+    for command in ["cancel", "cancel", "lookup"] {
+        let (rows, _) = run_client(&format!("{command} --file b.xml --account-map a.csv"), 0).await;
+        let rows = Vec::from_iter(rows.lines());
+        assert!(rows[0].starts_with("\"pay-1\" final") && rows[0].contains("posted"), "{rows:?}");
+        assert!(rows[1].starts_with("\"5f2b") && rows[1].contains("cancelled"), "{rows:?}");
+    }
+    let message = PAYMENTS.replace(
+        "<UETR>3f2b8c1e-5a47-4d09-9b6e-7c1d2e8f4a30</UETR>",
+        &format!("<TxId>pay-3</TxId>{uetr}"),
+    );
+    let (report, _) = submit_message(&message, ACCOUNTS, "", 1).await;
+    assert!(find_texts(&report, "AddtlInf")[0].contains("was cancelled"), "{report}");
+
     let order = cluster.verify_order_with_rules(&[], find_claim_result).await;
     assert!(
         order.balances.contains(&(21, 250)) && order.balances.contains(&(20, 1)),
