@@ -15,7 +15,7 @@ use lanecast_transport::ClientCredentials;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::body::ELEMENT_COUNT_MAX;
-use crate::incomplete_batches::{IncompleteBatches, KnownOutcomes, compute_digest};
+use crate::incomplete_batches::{IncompleteBatches, KnownOutcomes, UNKNOWN, compute_digest};
 use crate::quota::Permit;
 
 /// A call's tag is its batch's number times this, plus its index in the batch.
@@ -92,8 +92,7 @@ impl BatchSubmitter {
     pub async fn submit_batch(&self, postings: Vec<Posting>, memory: Permit) -> SubmittedBatch {
         let unfinished_count = postings.len();
         assert!(unfinished_count <= ELEMENT_COUNT_MAX, "posting_count={unfinished_count}");
-        let outcomes =
-            vec![Outcome { status: SubmitStatus::Unknown, result: None }; unfinished_count];
+        let outcomes = vec![UNKNOWN; unfinished_count];
         let (reply, answer) = oneshot::channel();
         let (digest, known_outcomes) = (compute_digest(&postings), KnownOutcomes::default());
         let batch = SubmittedBatch { postings, outcomes, memory };
@@ -125,18 +124,16 @@ impl BatchTable {
         for (index, (posting, outcome)) in calls.enumerate() {
             let tag = number * TAGS_PER_BATCH + index as u64;
             let payload = std::mem::take(&mut posting.payload);
-            let refusal = if pending.known_outcomes.has_outcome(index) {
-                // `merge_outcomes` replaces it.
-                Refusal::Busy
-            } else {
-                match self.submitter.try_submit(tag, &posting.id, &payload) {
+            // `merge_outcomes` sets the outcomes of the others.
+            if pending.known_outcomes.needs_call(index) {
+                let refusal = match self.submitter.try_submit(tag, &posting.id, &payload) {
                     Ok(()) => continue,
                     Err(TrySubmitError::Full) => Refusal::Busy,
                     Err(TrySubmitError::Failed(ClientError::Rejected(_))) => Refusal::Unauthorized,
                     Err(TrySubmitError::Failed(_)) => Refusal::Unavailable,
-                }
-            };
-            outcome.status = SubmitStatus::Refused(refusal);
+                };
+                outcome.status = SubmitStatus::Refused(refusal);
+            }
             pending.unfinished_count -= 1;
         }
         if pending.unfinished_count == 0 {
@@ -175,7 +172,7 @@ impl BatchTable {
         if self.submitter.get_stop_reason().is_some_and(|reason| reason == build_restore_error()) {
             let outcomes = batch.outcomes.iter_mut();
             for outcome in outcomes.filter(|outcome| outcome.status.get_position().is_some()) {
-                *outcome = Outcome { status: SubmitStatus::Unknown, result: None };
+                *outcome = UNKNOWN;
             }
         }
         reply.send(batch).ok();
