@@ -65,7 +65,8 @@ public final class BookCredits {
         List<URI> addresses = Arrays.stream(arguments[0].split(",")).map(URI::create).toList();
         try (var client = new LanecastClient(addresses, Path.of(arguments[1]));
                 Connection database = DriverManager.getConnection(arguments[2])) {
-            var booker = new BookCredits(database, Long.parseLong(arguments[3]), Long.parseLong(arguments[4]));
+            var booker = new BookCredits(
+                    database, Long.parseUnsignedLong(arguments[3]), Long.parseUnsignedLong(arguments[4]));
             while (true) {
                 booker.followOrder(client);
             }
@@ -102,7 +103,8 @@ public final class BookCredits {
                 List<Leg> legs = transaction.listPostedLegs();
                 for (int index = 0; index < legs.size(); index++) {
                     Leg leg = legs.get(index);
-                    if (leg.credit() >= firstAccount && leg.credit() <= lastAccount) {
+                    if (Long.compareUnsigned(leg.credit(), firstAccount) >= 0
+                            && Long.compareUnsigned(leg.credit(), lastAccount) <= 0) {
                         insertion.setLong(1, transaction.getPosition());
                         insertion.setInt(2, index);
                         insertion.setLong(3, transaction.getClientId());

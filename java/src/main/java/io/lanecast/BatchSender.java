@@ -2,23 +2,27 @@ package io.lanecast;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.TimeUnit;
 
-/** A thread that sends one batch at a time, and repeats its unfinished calls. */
-final class BatchSender extends Thread {
+/** A thread that sends one batch at a time, in the parts that the window admits, and repeats its unfinished calls. */
+final class BatchSender extends Thread implements NodePool.Attempt<Void> {
+    private static final long STALL_DURATION_NS = TimeUnit.SECONDS.toNanos(5);
+
     private final NodePool pool;
     private final CallQueue queue;
+    private final SendWindow window;
     private List<Call> unfinishedCalls;
+    private long deadline;
+    /** Those of the current request. */
+    private List<Call> sentCalls;
 
-    BatchSender(NodePool pool, CallQueue queue) {
+    BatchSender(NodePool pool, CallQueue queue, SendWindow window) {
         super("lanecast-sender");
         this.pool = pool;
         this.queue = queue;
+        this.window = window;
         setDaemon(true);
     }
 
@@ -35,9 +39,11 @@ final class BatchSender extends Thread {
                 return;
             }
             long costBytes = unfinishedCalls.stream().mapToLong(Call::getCostBytes).sum();
-            long deadline = unfinishedCalls.get(0).deadline;
+            deadline = unfinishedCalls.get(0).deadline;
             try {
-                pool.repeatAttempts(deadline, node -> sendUntilFinished(node, deadline));
+                while (!unfinishedCalls.stream().allMatch(call -> call.future.isDone())) {
+                    pool.repeatAttempts(null, deadline, this);
+                }
             } catch (InterruptedException | RuntimeException error) {
                 unfinishedCalls.forEach(call -> call.completeFuture(String.valueOf(error.getMessage())));
             } finally {
@@ -46,53 +52,50 @@ final class BatchSender extends Thread {
         }
     }
 
-    private Void sendUntilFinished(NodePool.Node node, long deadline) throws IOException, InterruptedException {
-        while (true) {
-            unfinishedCalls.removeIf(call -> call.future.isDone());
-            if (unfinishedCalls.isEmpty()) {
-                return null;
-            }
-            sendBatch(node, deadline);
-        }
+    @Override
+    public void prepareAttempt() throws InterruptedException {
+        unfinishedCalls.removeIf(call -> call.future.isDone());
+        sentCalls = window.admitCalls(unfinishedCalls, deadline);
     }
 
-    /** Returns normally if all calls are finished, or invalid ones have kept the others from being submitted. */
-    private void sendBatch(NodePool.Node node, long deadline) throws IOException, InterruptedException {
-        var body = new AtomicReference<>(encodeBatch());
-        // The HTTP client takes the body once it has a connection. After a failure, it can no longer take it.
-        var publisher = HttpRequest.BodyPublishers.fromPublisher(subscriber -> {
-            byte[] bytes = body.getAndSet(null);
-            HttpRequest.BodyPublishers.ofByteArray(bytes == null ? new byte[0] : bytes).subscribe(subscriber);
-        }, body.get().length);
-        HttpResponse<byte[]> response;
-        Row answer;
+    /** Returns normally if all sent calls are finished, or invalid ones have kept the others from being submitted. */
+    @Override
+    public Void runAttempt(Node node) throws IOException, InterruptedException {
+        if (sentCalls.isEmpty()) {
+            return null;
+        }
+        long startTime = System.nanoTime();
+        var exchange = new Exchange(node, "batches", encodeBatch());
+        Row answer = null;
         List<Outcome> outcomes;
         try {
-            HttpRequest request = node.buildRequest("batches").POST(publisher).build();
-            response = pool.sendRequest(node, request, HttpResponse.BodyHandlers.ofByteArray(), deadline);
-            answer = new Row(Row.MAPPER.readTree(response.body()));
+            answer = new Row(node.fetchJson(exchange, deadline));
             outcomes = answer.convertRows("outcomes", Outcome::new);
-            if (outcomes.size() != unfinishedCalls.size() && answer.findText("error").isEmpty()) {
-                throw new IOException("HTTP " + response.statusCode() + " has outcome_count=" + outcomes.size());
+            if (outcomes.size() != sentCalls.size() && answer.findText("error").isEmpty()) {
+                int statusCode = exchange.getResponseInfo().statusCode();
+                throw new IOException("HTTP " + statusCode + " has outcome_count=" + outcomes.size());
             }
         } catch (IOException | InterruptedException | RuntimeException error) {
-            Status status = body.getAndSet(null) == null ? Status.UNKNOWN : Status.UNAVAILABLE;
-            unfinishedCalls.forEach(call -> call.recordStatus(status, error.toString()));
+            Status status = exchange.withdrawBody() ? Status.UNAVAILABLE : Status.UNKNOWN;
+            sentCalls.forEach(call -> call.recordStatus(status, error.toString()));
             throw error;
+        } finally {
+            window.releaseCalls(sentCalls, System.nanoTime() - startTime, answer != null);
         }
         if (outcomes.isEmpty()) {
-            handleRefusal(response, answer);
+            handleRefusal(exchange, answer);
         } else {
-            handleOutcomes(response, outcomes);
+            handleOutcomes(exchange, outcomes, System.nanoTime() - startTime);
         }
+        return null;
     }
 
     private byte[] encodeBatch() {
-        int postingBytes = unfinishedCalls.stream().mapToInt(call -> call.json.length + 1).sum();
+        int postingBytes = sentCalls.stream().mapToInt(call -> call.json.length + 1).sum();
         var output = new ByteArrayOutputStream(postingBytes + 32);
         output.writeBytes("{\"transactions\":".getBytes(StandardCharsets.UTF_8));
         char separator = '[';
-        for (Call call : unfinishedCalls) {
+        for (Call call : sentCalls) {
             output.write(separator);
             output.writeBytes(call.json);
             separator = ',';
@@ -103,8 +106,9 @@ final class BatchSender extends Thread {
     }
 
     /** The request has submitted nothing. */
-    private void handleRefusal(HttpResponse<?> response, Row answer) throws IOException {
-        Status status = response.statusCode() == 408 ? Status.UNAVAILABLE : Status.parseName(answer.getText("status"));
+    private void handleRefusal(Exchange exchange, Row answer) throws IOException {
+        boolean isLate = exchange.getResponseInfo().statusCode() == 408;
+        Status status = isLate ? Status.UNAVAILABLE : Status.parseName(answer.getText("status"));
         String error = answer.getText("error");
         if (answer.findLong("index").isPresent()) {
             refuseCall(status, answer);
@@ -112,32 +116,33 @@ final class BatchSender extends Thread {
             return;
         }
         unfinishedCalls.forEach(call -> call.recordStatus(status, error));
-        NodePool.throwError(response, answer);
+        NodePool.throwError(exchange, answer);
     }
 
     private void refuseCall(Status status, Row refusal) {
-        Call call = unfinishedCalls.get((int) refusal.getLong("index"));
+        Call call = sentCalls.get((int) refusal.getLong("index"));
         call.recordStatus(status, refusal.getText("error"));
         call.completeFuture(null);
     }
 
-    private void handleOutcomes(HttpResponse<?> response, List<Outcome> outcomes) throws IOException {
-        List<Call> calls = unfinishedCalls;
-        unfinishedCalls = new ArrayList<>();
+    private void handleOutcomes(Exchange exchange, List<Outcome> outcomes, long durationNs) throws IOException {
         Outcome failure = null;
-        for (int index = 0; index < calls.size(); index++) {
-            Call call = calls.get(index);
+        boolean hasFinishedCall = false;
+        for (int index = 0; index < sentCalls.size(); index++) {
+            Call call = sentCalls.get(index);
             Outcome outcome = outcomes.get(index);
             if (call.recordAnswer(outcome)) {
                 call.completeFuture(null);
+                hasFinishedCall = true;
             } else {
-                unfinishedCalls.add(call);
                 failure = failure == null || failure.getStatus() == Status.BUSY ? outcome : failure;
             }
         }
         if (failure != null) {
-            throw failure.getStatus() == Status.BUSY
-                    ? new NodePool.BusyException(failure.toString(), response) : new IOException(failure.toString());
+            // A node whose gateways see a stalled order answers `busy` too, after retries that finish nothing.
+            boolean isStalled = !hasFinishedCall && durationNs > STALL_DURATION_NS;
+            throw failure.getStatus() == Status.BUSY && !isStalled
+                    ? new NodePool.BusyException(failure.toString(), exchange) : new IOException(failure.toString());
         }
     }
 }

@@ -5,6 +5,8 @@ import java.util.concurrent.CompletableFuture;
 /** One submitted posting, and what its attempts have shown so far. */
 final class Call {
     final String transactionId;
+    /** Null if the ID has no date. */
+    final String idDate;
     final byte[] json;
     final long deadline;
     final CompletableFuture<Outcome> future = new CompletableFuture<>();
@@ -13,6 +15,7 @@ final class Call {
 
     Call(Posting posting, long deadline) {
         transactionId = posting.getTransactionId();
+        idDate = posting.findIdDate();
         json = posting.encodeJson();
         this.deadline = deadline;
     }
@@ -30,7 +33,7 @@ final class Call {
                 && (outcome.getStatus() == Status.UNKNOWN || outcome.getStatus().isAcknowledged());
         // A refusal covers only its own request. An earlier position is not kept: a restore may have discarded it.
         outcome = isRefusal && mayBeRecorded
-                ? Outcome.buildUnacknowledged(transactionId, Status.UNKNOWN,
+                ? Outcome.buildUnacknowledged(transactionId, idDate, Status.UNKNOWN,
                         "an earlier attempt may be recorded; the last was refused: " + answer.findError().orElse(""))
                 : answer;
         return switch (status) {
@@ -41,12 +44,12 @@ final class Call {
     }
 
     boolean recordStatus(Status status, String error) {
-        return recordAnswer(Outcome.buildUnacknowledged(transactionId, status, error));
+        return recordAnswer(Outcome.buildUnacknowledged(transactionId, idDate, status, error));
     }
 
     /** {@code cause} explains a call without an attempt. */
     void completeFuture(String cause) {
-        future.complete(
-                outcome != null ? outcome : Outcome.buildUnacknowledged(transactionId, Status.UNAVAILABLE, cause));
+        future.complete(outcome != null
+                ? outcome : Outcome.buildUnacknowledged(transactionId, idDate, Status.UNAVAILABLE, cause));
     }
 }

@@ -74,7 +74,9 @@ final class CallQueue {
                 batch.add(calls.remove());
             }
             queuedBytes -= batchBytes;
-            nextBatchTime = System.nanoTime() + LINGER_NS;
+            // A short timeout cuts batches at less than the linger, and their rest must not wait for it again.
+            boolean isCutByDeadline = !calls.isEmpty() && batchBytes + calls.peek().getCostBytes() <= BATCH_BYTES_MAX;
+            nextBatchTime = System.nanoTime() + (isCutByDeadline ? 0 : LINGER_NS);
             if (!calls.isEmpty()) {
                 batchReady.signal();
             }

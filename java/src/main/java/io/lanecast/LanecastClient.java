@@ -3,8 +3,6 @@ package io.lanecast;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -43,7 +41,7 @@ public final class LanecastClient implements AutoCloseable {
      *
      * @param addresses the HTTP nodes as {@code https://HOST:PORT}, the preferred one first
      * @param tls has the client's certificate, and trusts the cluster's authority
-     * @param timeout the limit on each submission and each read, with its retries
+     * @param timeout the limit on each submission and each read, with its retries; an arriving page may finish
      */
     public LanecastClient(List<URI> addresses, SSLContext tls, Duration timeout) {
         if (addresses.isEmpty() || !addresses.stream().allMatch(
@@ -57,8 +55,9 @@ public final class LanecastClient implements AutoCloseable {
         pool = new NodePool(http, addresses);
         timeoutNs = timeout.toNanos();
         queue = new CallQueue(timeoutNs);
+        var window = new SendWindow();
         for (int index = 0; index < CallQueue.SENDER_COUNT; index++) {
-            senders.add(new BatchSender(pool, queue));
+            senders.add(new BatchSender(pool, queue, window));
         }
         senders.forEach(Thread::start);
     }
@@ -136,15 +135,14 @@ public final class LanecastClient implements AutoCloseable {
 
     private List<LookupAnswer> fetchIdAnswers(String path, List<String> transactionIds, Map<String, ?> fields)
             throws InterruptedException {
-        var body = Row.MAPPER.createObjectNode().putPOJO("transaction_ids", transactionIds);
-        fields.forEach(body::putPOJO);
-        return new Row(fetchJson(path, body)).convertRows("answers", LookupAnswer::new);
+        requireOpen();
+        return new IdRequest(path, transactionIds, fields, System.nanoTime() + timeoutNs).fetchAnswers(pool);
     }
 
     /** Reads up to 1,000 accounts from one state, which includes all that was acknowledged before the call. */
     public List<Balance> fetchBalances(List<Long> accounts) throws InterruptedException {
         String numbers = accounts.stream().map(Long::toUnsignedString).collect(Collectors.joining(","));
-        return convertBalances(new Row(fetchJson("balances?accounts=" + numbers, null)), "balances");
+        return convertBalances(new Row(fetchJson("balances?accounts=" + numbers)), "balances");
     }
 
     /** Passes each account that the client may read to {@code consumer}, in ascending order. */
@@ -209,27 +207,19 @@ public final class LanecastClient implements AutoCloseable {
     private void readPages(String path, String parameters, Consumer<JsonNode> consumer) throws InterruptedException {
         Optional<String> next = Optional.of(parameters + "&limit=" + PAGE_ROW_COUNT);
         while (next.isPresent()) {
-            JsonNode page = fetchJson(path + "?" + next.get(), null);
+            JsonNode page = fetchJson(path + "?" + next.get());
             consumer.accept(page);
             next = new Row(page).findText("next");
         }
     }
 
-    /** Sends a GET request if {@code body} is null. */
-    private JsonNode fetchJson(String path, JsonNode body) throws InterruptedException {
+    private JsonNode fetchJson(String path) throws InterruptedException {
         long deadline = System.nanoTime() + timeoutNs;
-        return pool.repeatAttempts(deadline, node -> {
+        return pool.repeatAttempts(null, deadline, node -> {
             requireOpen();
-            HttpRequest.Builder request = node.buildRequest(path);
-            if (body != null) {
-                request.POST(HttpRequest.BodyPublishers.ofByteArray(Row.MAPPER.writeValueAsBytes(body)));
-            }
-            var response = pool.sendRequest(node, request.build(), HttpResponse.BodyHandlers.ofByteArray(), deadline);
-            JsonNode answer = Row.MAPPER.readTree(response.body());
-            if (response.statusCode() != 200) {
-                NodePool.throwError(response, new Row(answer));
-            }
-            return answer;
+            var exchange = new Exchange(node, path, null);
+            exchange.mayFinishAfterDeadline = true;
+            return NodePool.fetchSuccess(exchange, deadline);
         });
     }
 }

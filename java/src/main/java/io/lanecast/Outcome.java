@@ -14,9 +14,12 @@ public final class Outcome extends Row {
         status = Status.parseName(getText("status"));
     }
 
-    static Outcome buildUnacknowledged(String transactionId, Status status, String error) {
-        return new Outcome(MAPPER.createObjectNode().put("transaction_id", transactionId)
-                .put("status", status.name().toLowerCase(Locale.ROOT)).put("error", error));
+    static Outcome buildUnacknowledged(String transactionId, String idDate, Status status, String error) {
+        var json = MAPPER.createObjectNode().put("transaction_id", transactionId);
+        if (idDate != null) {
+            json.put("transaction_id_date", idDate);
+        }
+        return new Outcome(json.put("status", status.name().toLowerCase(Locale.ROOT)).put("error", error));
     }
 
     public String getTransactionId() {

@@ -116,6 +116,16 @@ public final class Posting {
         return transactionId;
     }
 
+    /** Returns null if the ID has no date. */
+    String findIdDate() {
+        for (Posting field = this; field != null; field = field.previous) {
+            if (field.name.equals("transaction_id_date")) {
+                return field.value.toString();
+            }
+        }
+        return null;
+    }
+
     byte[] encodeJson() {
         var output = new ByteArrayBuilder(192);
         try (JsonGenerator json = Row.MAPPER.createGenerator(output)) {

@@ -1,5 +1,6 @@
 package io.lanecast;
 
+import java.io.EOFException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,14 +10,15 @@ import java.util.concurrent.Flow;
 final class ResponseChunks implements Flow.Subscriber<List<ByteBuffer>> {
     private final CompletableFuture<Flow.Subscription> subscription = new CompletableFuture<>();
     private CompletableFuture<List<ByteBuffer>> chunk = CompletableFuture.completedFuture(List.of());
-    private boolean isEnded;
+    /** Why there are no more buffers, or null. */
+    private Throwable endCause;
 
-    /** Returns the next buffers, or null once the body has ended or failed. Requires that the previous are done. */
+    /** Returns the next buffers, and fails once the body has ended. Requires that the previous are done. */
     CompletableFuture<List<ByteBuffer>> requestChunk() {
         CompletableFuture<List<ByteBuffer>> next = new CompletableFuture<>();
         synchronized (this) {
-            if (isEnded) {
-                return CompletableFuture.completedFuture(null);
+            if (endCause != null) {
+                return CompletableFuture.failedFuture(endCause);
             }
             chunk = next;
         }
@@ -40,13 +42,13 @@ final class ResponseChunks implements Flow.Subscriber<List<ByteBuffer>> {
     }
 
     @Override
-    public void onError(Throwable error) {
-        onComplete();
+    public synchronized void onError(Throwable error) {
+        endCause = error;
+        chunk.completeExceptionally(error);
     }
 
     @Override
-    public synchronized void onComplete() {
-        isEnded = true;
-        chunk.complete(null);
+    public void onComplete() {
+        onError(new EOFException("the stream was cut off"));
     }
 }

@@ -3,7 +3,6 @@ package io.lanecast;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,9 +24,10 @@ public final class Subscription implements AutoCloseable {
     private boolean isAtEnd;
     private volatile boolean isClosed;
     /** The connection, or null. */
-    private volatile ResponseChunks chunks;
-    private NodePool.Node connectedNode;
-    private HttpResponse<?> response;
+    private volatile Connection connection;
+
+    private record Connection(Exchange exchange, ResponseChunks chunks) {
+    }
 
     Subscription(NodePool pool, long timeoutNs, Cursor start, boolean follows, Consumer<Subscription> closeListener) {
         this.pool = pool;
@@ -50,7 +50,8 @@ public final class Subscription implements AutoCloseable {
             return List.of();
         }
         long deadline = System.nanoTime() + timeoutNs;
-        return pool.repeatAttempts(deadline, node -> {
+        Connection current = connection;
+        return pool.repeatAttempts(current == null ? null : current.exchange().node, deadline, node -> {
             try {
                 return readTransactions(node, deadline);
             } catch (IOException | InterruptedException | RuntimeException error) {
@@ -85,31 +86,28 @@ public final class Subscription implements AutoCloseable {
     }
 
     private void disconnectNode() {
-        ResponseChunks previous = chunks;
-        chunks = null;
+        Connection previous = connection;
+        connection = null;
         if (previous != null) {
-            previous.cancel();
+            previous.chunks().cancel();
+            previous.exchange().cancelRequest();
         }
     }
 
-    private List<Transaction> readTransactions(NodePool.Node node, long deadline)
-            throws IOException, InterruptedException {
+    private List<Transaction> readTransactions(Node node, long deadline) throws IOException, InterruptedException {
         requireOpen();
-        ResponseChunks source = chunks;
-        if (source == null || node != connectedNode) {
-            source = connectNode(node, deadline);
+        Connection source = connection;
+        if (source == null || node != source.exchange().node) {
+            source = connectNode(node);
         }
         while (lines.isEmpty()) {
-            List<ByteBuffer> buffers = pool.waitForAnswer(node, source.requestChunk(), deadline);
-            if (buffers == null) {
-                throw new IOException("the stream was cut off");
-            }
+            List<ByteBuffer> buffers = node.waitForAnswer(source.exchange(), source.chunks().requestChunk(), deadline);
             for (ByteBuffer buffer : buffers) {
                 splitLines(buffer);
             }
         }
         if (lines.peek().has("error")) {
-            NodePool.throwError(response, new Row(lines.peek()));
+            NodePool.throwError(source.exchange(), new Row(lines.peek()));
         }
         List<Transaction> transactions = new ArrayList<>();
         JsonNode line = null;
@@ -125,20 +123,17 @@ public final class Subscription implements AutoCloseable {
         return transactions;
     }
 
-    private ResponseChunks connectNode(NodePool.Node node, long deadline) throws IOException, InterruptedException {
+    private Connection connectNode(Node node) {
         disconnectNode();
         partialLine.reset();
         lines.clear();
         String path = "stream?from=" + Long.toUnsignedString(cursor.nextPosition())
                 + "&epoch=" + Long.toUnsignedString(cursor.epoch()) + "&follow=" + follows;
-        var stream = pool.sendRequest(
-                node, node.buildRequest(path).build(), HttpResponse.BodyHandlers.ofPublisher(), deadline);
-        var source = new ResponseChunks();
-        stream.body().subscribe(source);
-        response = stream;
-        connectedNode = node;
-        chunks = source;
+        // It is stored before the request starts, so that every failure and `close` can cancel it.
+        var source = new Connection(new Exchange(node, path, null), new ResponseChunks());
+        connection = source;
         requireOpen();
+        node.openStream(source.exchange(), source.chunks());
         return source;
     }
 

@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 /** The processes of {@code lanecast local start}. {@code LANECAST_BINARY} names the command; the default is on PATH. */
 final class LocalCluster implements AutoCloseable {
     static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
-    private static final String BINARY = System.getenv().getOrDefault("LANECAST_BINARY", "lanecast");
+    static final String BINARY = System.getenv().getOrDefault("LANECAST_BINARY", "lanecast");
     private static final Pattern HTTP_ADDRESS = Pattern.compile("(?m)^http_address = \"(.*)\"");
     private static final Pattern NAME = Pattern.compile("(?m)^name = \"(.*)\"");
 
