@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, ControlRecord, ControlState, Endpoint, EntryId, Epoch, IdExpiry, IdPolicies,
-    IdTime, LaneId, ProcessStatus, Request, Response, RoleStatus, Round, RuleStatus,
+    ClusterConfig, ControlRecord, ControlState, Endpoint, EntryId, Epoch, ErrorKind, IdExpiry,
+    IdPolicies, IdTime, LaneId, ProcessStatus, Request, Response, RoleStatus, Round, RuleStatus,
     SnapshotManifest, StageTimes,
 };
 use lanecast_transport::{
@@ -315,6 +315,19 @@ pub(crate) async fn fetch_replica_list(
             Some((revision, if requires_statements { statement_nodes } else { nodes }))
         }
         _ => None,
+    }
+}
+
+/// Returns whether the replica's kind lets it serve the tail `request`, or `None` if it does not answer.
+pub(crate) async fn probe_tail(
+    connector: &Connector,
+    endpoint: Endpoint,
+    request: Request,
+) -> Option<bool> {
+    match timeout(STATUS_TIMEOUT, exchange_frames(connector, endpoint, [request])).await.ok()? {
+        Ok(_) => Some(true),
+        Err(ClientError::Request { kind, .. }) => Some(kind != ErrorKind::TAIL_NOT_SERVED),
+        Err(_) => None,
     }
 }
 

@@ -35,9 +35,9 @@ mod node_link;
 mod pipeline;
 mod reader;
 mod rejections;
+mod replica_discovery;
 mod similar_ids;
 mod stall_detector;
-mod statement_discovery;
 mod statement_pages;
 mod tail;
 

@@ -20,7 +20,7 @@ pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Two failures of a region's nodes within this time rank the whole region last.
 const REGION_FAILURE_WINDOW: Duration = Duration::from_secs(15);
 /// The most dials and unused connections while every node is being asked.
-const PARALLEL_DIAL_COUNT_MAX: usize = 16;
+pub(crate) const PARALLEL_DIAL_COUNT_MAX: usize = 16;
 
 /// One attempt to dial each node. It outlives a cancelled call, so short waits also complete it.
 #[derive(Default)]
@@ -40,7 +40,7 @@ pub(crate) struct NodeDialer {
     /// The nodes that `select_nodes` has left out.
     unselected_nodes: Vec<(Endpoint, Duration)>,
     /// If `nodes` have replicas of a shard: all but the nearest of those, each with whether it is a full replica.
-    /// They rank last whenever a tail advances.
+    /// An unselected node counts as a full one. They rank last whenever a tail advances.
     fallback_nodes: BTreeMap<NodeId, bool>,
     round: DialRound,
     rejections: RejectionTracker,
@@ -89,9 +89,18 @@ impl NodeDialer {
         }
         if let Some(best_rank @ (false, _)) = self.nodes.first().map(get_rank) {
             let others = self.nodes.iter().filter(|node| get_rank(node) != best_rank);
-            self.fallback_nodes =
-                others.map(|(endpoint, _)| (endpoint.node, is_full(endpoint.node))).collect();
+            let unselected =
+                self.unselected_nodes.iter().map(|(endpoint, _)| (endpoint.node, true));
+            let others = others.map(|(endpoint, _)| (endpoint.node, is_full(endpoint.node)));
+            self.fallback_nodes = others.chain(unselected).collect();
         }
+    }
+
+    /// Ranks the full replicas first if `failed_node` is one of a shard, and otherwise last. The replicas of a shard
+    /// feed each other, so they may all stall together.
+    pub fn alternate_kinds(&mut self, failed_node: NodeId) {
+        let is_full = |id| self.fallback_nodes.get(&id) == Some(&true);
+        self.nodes.sort_by_key(|(endpoint, _)| is_full(endpoint.node) == is_full(failed_node));
     }
 
     /// Ranks `fallback_nodes` last, the full ones after the others, and returns whether `node` is one.
@@ -109,6 +118,13 @@ impl NodeDialer {
         if self.nodes.len() > node_count {
             self.rejections = RejectionTracker::new(self.nodes.len());
         }
+    }
+
+    /// Stops dialing the nodes for which `is_removed` holds, until `add_nodes` names them.
+    pub fn remove_nodes(&mut self, is_removed: impl Fn(NodeId) -> bool) {
+        let removed = self.nodes.extract_if(.., |(endpoint, _)| is_removed(endpoint.node));
+        self.unselected_nodes.extend(removed);
+        self.rejections = RejectionTracker::new(self.nodes.len());
     }
 
     pub fn list_unselected_endpoints(&self) -> Vec<Endpoint> {

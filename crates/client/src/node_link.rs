@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::connection::{Connection, fetch_replica_list, fetch_status};
 use crate::node_dialer::{NodeDialer, RETRY_DELAY};
-use crate::statement_discovery::StatementDiscovery;
+use crate::replica_discovery::{ReplicaDiscovery, Service};
 use crate::{ClientError, ClientOptions};
 use lanecast_client_core::{compute_rotation, rank_by_distance};
 
@@ -28,6 +28,9 @@ const QUERY_SILENCE_TIMEOUT_MIN: Duration = Duration::from_millis(300);
 const TAIL_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 /// How long a tail stays on a full or a distant replica before it tries the nearest ones of its shard again.
 const FALLBACK_DURATION: Duration = Duration::from_secs(10);
+/// After this time without progress, or a third of a shorter deadline, a shard's tail tries full replicas and those
+/// of its shard in turn.
+const ALTERNATION_DELAY: Duration = Duration::from_secs(3);
 /// The initial silence timeout of a gateway, which holds a lookup for 1 s at most.
 const GATEWAY_SILENCE_TIMEOUT: Duration = Duration::from_millis(1300);
 
@@ -44,6 +47,8 @@ struct HistoryMisses {
     has_replica_list: bool,
     /// Whether that list has a replica that the client's cluster file lacks.
     has_unknown_replica: bool,
+    /// The search among the replicas that are not dialed.
+    discovery: Option<ReplicaDiscovery>,
 }
 
 pub(crate) struct NodeLink {
@@ -52,8 +57,8 @@ pub(crate) struct NodeLink {
     deadline: Duration,
     /// Selects this client's first choice among nodes at equal distance.
     rotation: usize,
-    /// Whether only the replicas that keep statements can answer.
-    requires_statements: bool,
+    /// What a replica must serve, unless every node can answer.
+    service: Option<Service>,
     /// The state machine that each connection selects, if not the default one.
     state_machine: Option<String>,
     connection: Option<(Endpoint, Connection)>,
@@ -84,7 +89,7 @@ impl NodeLink {
             dialer: NodeDialer::new(config, connector, nodes),
             role,
             deadline: options.get_deadline(),
-            requires_statements: false,
+            service: None,
             state_machine: options.state_machine.clone().filter(|_| role == Role::Replica),
             connection: None,
             epoch: None,
@@ -118,14 +123,14 @@ impl NodeLink {
         if link.count_nodes() < self.count_nodes() {
             link.dialer.rank_tail_replicas(self.rotation);
         }
-        link
+        NodeLink { service: Some(Service::Tail(shard)), ..link }
     }
 
     /// Returns a link to those of this link's nodes that keep statements.
     pub fn select_statement_nodes(&self) -> NodeLink {
         let has_statements =
             |id| self.dialer.config.find_node(id).is_some_and(|node| node.statements);
-        NodeLink { requires_statements: true, ..self.select_nodes(has_statements) }
+        NodeLink { service: Some(Service::Statements), ..self.select_nodes(has_statements) }
     }
 
     fn select_nodes(&self, is_selected: impl Fn(NodeId) -> bool) -> NodeLink {
@@ -229,16 +234,7 @@ impl NodeLink {
         parse_response: impl Fn(Response) -> Result<T, String>,
     ) -> Result<T, ClientError> {
         let deadline = Instant::now() + self.deadline.saturating_sub(spent_duration);
-        let attempts = async {
-            if self.requires_statements {
-                let discovery = Box::pin(StatementDiscovery::new(&self.dialer).poll_replicas());
-                tokio::select! {
-                    result = self.repeat_attempts(request, &parse_response, deadline) => return result,
-                    Some(nodes) = discovery => self.dialer.add_nodes(&nodes),
-                }
-            }
-            self.repeat_attempts(request, &parse_response, deadline).await
-        };
+        let attempts = self.repeat_attempts(request, &parse_response, deadline);
         let mut result = timeout_at(deadline, attempts).await.ok();
         if result.is_none() && request.get_tail_start().is_some() {
             result = self
@@ -250,9 +246,7 @@ impl NodeLink {
         let result = result.unwrap_or_else(|| {
             self.prefer_other_node();
             let mut cause = self.dialer.latest_failure.clone();
-            if let Some((earliest_position, _)) = self.misses.earliest
-                && earliest_position != Position(u64::MAX)
-            {
+            if let Some((earliest_position, _)) = self.misses.earliest {
                 cause += &format!(
                     "; the replicas that answered have only the history from position {earliest_position}"
                 );
@@ -289,21 +283,10 @@ impl NodeLink {
             _ => (self.deadline / 2).clamp(QUERY_SILENCE_TIMEOUT_MIN, SILENCE_TIMEOUT_MAX),
         };
         loop {
-            if self.misses.nodes.len() == self.count_nodes()
-                && !self.misses.has_unknown_replica
-                && let Some((earliest_position, message)) = self.misses.earliest.clone()
-            {
-                if self.requires_statements && self.discover_statement_nodes().await {
-                    continue;
-                }
-                let kind = ErrorKind::HistoryUnavailable { earliest_position };
-                return Err(ClientError::Request { kind, message });
-            }
             let (endpoint, connection) = match &mut self.connection {
                 Some(connection) => connection,
                 None => {
-                    let (endpoint, mut connection) =
-                        self.dialer.connect_node(&self.misses.nodes).await?;
+                    let (endpoint, mut connection) = Box::pin(self.connect_node(request)).await?;
                     if let Some(epoch) = connection.epoch.filter(|&epoch| Some(epoch) < self.epoch)
                     {
                         self.dialer
@@ -331,6 +314,15 @@ impl NodeLink {
                     continue;
                 }
                 Some(Ok(Response::Error { kind: ErrorKind::Unavailable, message })) => message,
+                Some(Ok(Response::Error { kind: ErrorKind::TAIL_NOT_SERVED, message }))
+                    if request.get_tail_start().is_some() =>
+                {
+                    self.record_failure(&message);
+                    self.connection = None;
+                    self.dialer.remove_nodes(|id| id == endpoint.node);
+                    self.apply_replica_list(endpoint, true).await;
+                    continue;
+                }
                 Some(Ok(Response::Error {
                     kind: ErrorKind::HistoryUnavailable { earliest_position },
                     message,
@@ -338,7 +330,7 @@ impl NodeLink {
                     let earliest = self.misses.earliest.take().into_iter();
                     self.misses.earliest = earliest.chain([(earliest_position, message)]).min();
                     self.prefer_other_node();
-                    self.apply_replica_list(endpoint).await;
+                    self.apply_replica_list(endpoint, false).await;
                     self.misses.nodes.insert(endpoint.node);
                     continue;
                 }
@@ -369,6 +361,10 @@ impl NodeLink {
             };
             self.record_failure(&cause);
             self.prefer_other_node();
+            let waited_duration = self.deadline.saturating_sub(deadline - Instant::now());
+            if waited_duration >= ALTERNATION_DELAY.min(self.deadline / 3) {
+                self.dialer.alternate_kinds(endpoint.node);
+            }
             if is_refused && self.misses.earliest.is_some() && self.is_ineligible(endpoint).await {
                 self.misses.nodes.insert(endpoint.node);
             } else {
@@ -377,29 +373,86 @@ impl NodeLink {
         }
     }
 
-    /// If the replica at `endpoint` has a newer cluster file, dials the replicas that can answer according to
-    /// that file, and counts the others as lacking the history.
-    async fn apply_replica_list(&mut self, endpoint: Endpoint) {
+    /// Connects to the best node that may answer `request`, and meanwhile searches the other replicas for one.
+    /// Fails with [`ErrorKind::HistoryUnavailable`] once none of either kind is left. Cancel-safe.
+    async fn connect_node(
+        &mut self,
+        request: &Request,
+    ) -> Result<(Endpoint, Connection), ClientError> {
+        let epoch = match *request {
+            Request::Tail { epoch, .. } | Request::ShardTail { epoch, .. } => epoch,
+            _ => Epoch(0),
+        };
+        loop {
+            let NodeLink { dialer, misses, service, .. } = self;
+            let candidates = dialer.list_unselected_endpoints();
+            let mut discovery = service.map(|service| {
+                misses
+                    .discovery
+                    .get_or_insert_with(|| ReplicaDiscovery::new(dialer, service, epoch))
+            });
+            if dialer.iter_nodes().all(|id| misses.nodes.contains(&id)) {
+                if let Some(discovery) = &mut discovery
+                    && let nodes = discovery.sweep_replicas(&candidates).await
+                    && !nodes.is_empty()
+                {
+                    dialer.add_nodes(&nodes);
+                    continue;
+                }
+                if let Some((earliest_position, message)) = misses.earliest.clone()
+                    && !misses.has_unknown_replica
+                {
+                    let kind = ErrorKind::HistoryUnavailable { earliest_position };
+                    return Err(ClientError::Request { kind, message });
+                }
+            }
+            let Some(discovery) = discovery else {
+                return dialer.connect_node(&misses.nodes).await;
+            };
+            tokio::select! {
+                biased;
+                nodes = discovery.poll_replicas(&candidates) => dialer.add_nodes(&nodes),
+                result = dialer.connect_node(&misses.nodes) => return result,
+            }
+        }
+    }
+
+    /// Dials the replicas that can answer according to the cluster file of the replica at `endpoint`, if that file is
+    /// newer or if `has_wrong_kinds` says that the client's is wrong.
+    async fn apply_replica_list(&mut self, endpoint: Endpoint, has_wrong_kinds: bool) {
         if self.misses.has_replica_list {
             return;
         }
-        let list = fetch_replica_list(&self.dialer.connector, endpoint, self.requires_statements);
+        let requires_statements = self.service == Some(Service::Statements);
+        let list = fetch_replica_list(&self.dialer.connector, endpoint, requires_statements);
         let Some((revision, nodes)) = list.await else { return };
         self.misses.has_replica_list = true;
-        if revision > self.dialer.config.revision {
-            self.dialer.add_nodes(&nodes);
-            self.misses.has_unknown_replica =
-                nodes.iter().any(|&id| self.dialer.iter_nodes().all(|known_id| known_id != id));
+        let config = self.dialer.config.clone();
+        if revision <= config.revision && !has_wrong_kinds {
+            return;
+        }
+        self.dialer.add_nodes(&nodes);
+        if revision < config.revision {
+            return;
+        }
+        self.misses.has_unknown_replica = nodes.iter().any(|&id| config.find_node(id).is_none());
+        if let Some(Service::Tail(shard)) = self.service {
+            // The list has only full replicas. The sweep still asks those that are removed here.
+            let has_shard = |id| {
+                shard.is_some() && config.find_node(id).is_some_and(|node| node.tail_shard == shard)
+            };
+            self.dialer.remove_nodes(|id| !nodes.contains(&id) && !has_shard(id));
+        } else {
             self.misses.nodes.extend(self.dialer.iter_nodes().filter(|id| !nodes.contains(id)));
         }
     }
 
-    /// Also dials the replicas that keep statements only according to a newer cluster file. Returns whether
-    /// there are any.
-    pub async fn discover_statement_nodes(&mut self) -> bool {
-        let discovery = StatementDiscovery::new(&self.dialer).ask_all_replicas();
-        let nodes = timeout(self.deadline, discovery).await.ok().flatten();
-        nodes.inspect(|nodes| self.dialer.add_nodes(nodes)).is_some()
+    /// Also dials the replicas that keep statements only according to a newer cluster file.
+    pub async fn discover_statement_nodes(&mut self) {
+        let mut discovery = ReplicaDiscovery::new(&self.dialer, Service::Statements, Epoch(0));
+        let candidates = self.dialer.list_unselected_endpoints();
+        let nodes = timeout(self.deadline, discovery.sweep_replicas(&candidates)).await;
+        self.dialer.add_nodes(&nodes.unwrap_or_default());
     }
 
     /// Returns whether the replica is known to run another state machine than the selected one.

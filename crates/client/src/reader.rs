@@ -143,10 +143,15 @@ impl Reader {
     }
 
     /// Does what [`Reader::tail_in_epoch`] does, for the lanes of `shard` alone. The shards of one count
-    /// divide the order, so that several processes can read it. A transaction from an archive that was
-    /// written before 0.4.0 is in every shard.
+    /// divide the order, so that several processes can read it. It fails with
+    /// [`ErrorKind::Invalid`] at a transaction that release 0.1.0 has ordered, whose lane may be unknown.
     pub fn tail_shard(&self, shard: TailShard, from: Position, epoch: Epoch) -> Tail {
         self.open_tail(&[Some(shard)], from, epoch)
+    }
+
+    /// Returns the number of sessions that [`Reader::tail`] holds.
+    pub fn count_tail_sessions(&self) -> usize {
+        self.replica_link.list_tail_shards().len()
     }
 
     fn open_tail(&self, shards: &[Option<TailShard>], from: Position, epoch: Epoch) -> Tail {

@@ -50,6 +50,8 @@ pub struct Tail {
     epoch: Epoch,
     /// The order is known to reach this position.
     known_head: Position,
+    /// The shard that it reads, if other tails read the rest of the order.
+    partial_shard: Option<TailShard>,
 }
 
 impl Tail {
@@ -61,7 +63,8 @@ impl Tail {
         known_head: Position,
     ) -> Tail {
         let streams = shards.iter().map(|&shard| ShardStream::new(replicas, shard, from));
-        Tail { streams: streams.collect(), next_position: from, epoch, known_head }
+        let partial_shard = shards[0].filter(|shard| usize::from(shard.count) > shards.len());
+        Tail { streams: streams.collect(), next_position: from, epoch, known_head, partial_shard }
     }
 
     /// Returns the position below which all visible transactions have been yielded.
@@ -74,11 +77,18 @@ impl Tail {
         self.epoch
     }
 
+    /// Returns whether the last batch was empty because a replica has stalled or lags. Otherwise an empty batch
+    /// shows that the tail advances, or that the order is idle.
+    pub fn is_stalled(&self) -> bool {
+        self.streams.iter().any(ShardStream::is_unserved)
+    }
+
     /// Waits for the next batch. An idle order yields an empty one every 200 ms. After an error
     /// the stream can be read again, and continues where it was. Cancel-safe.
     ///
     /// Fails with [`ClientError::DeadlineExceeded`] once consecutive calls have waited for the
-    /// options' deadline, without progress, for a position that the order is known to have.
+    /// options' deadline, without progress, for a position that the order is known to have or on replicas that
+    /// pass no round.
     ///
     /// Fails with [`ClientError::HistoryUnavailable`] if every replica lacks the next position,
     /// and at every call with [`ClientError::Restored`] if a restore has changed the order below it.
@@ -122,10 +132,26 @@ impl Tail {
         if let Some(failure) = failures.max_by_key(rank_failure) {
             return Err(failure);
         }
+        self.check_division()?;
         let ends = self.streams.iter().map(|stream| stream.end);
         self.next_position = ends.min().expect("a tail has a stream");
         let rows = self.streams.iter_mut().map(|stream| &mut stream.rows);
         Ok(merge_rows(rows.collect(), self.next_position))
+    }
+
+    /// Release 0.1.0 had no commit times, and its archive states no lanes. Replicas put such a row into every
+    /// shard, and only a merged tail can drop the repetitions.
+    fn check_division(&mut self) -> Result<(), ClientError> {
+        let Some(shard) = self.partial_shard else { return Ok(()) };
+        let Some(position) = self.streams[0].rows.find_position_without_time() else {
+            return Ok(());
+        };
+        self.streams[0].restart_at(self.next_position);
+        let message = format!(
+            "shard={shard} cannot be read at position={position}: release 0.1.0 has ordered it, and \
+             its archive does not state lanes; read the rows without a commit time without a shard"
+        );
+        Err(ClientError::Request { kind: ErrorKind::Invalid, message })
     }
 }
 

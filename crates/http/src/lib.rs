@@ -5,6 +5,7 @@
 
 mod backend;
 mod body;
+mod cluster_probe;
 mod connection;
 mod error;
 mod incomplete_batches;
@@ -15,13 +16,16 @@ mod state;
 mod submitter;
 
 use std::net::TcpListener;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use lanecast_protocol::{Input, Outbox, RoleStatus};
 use lanecast_transport::{Bus, BusHandle, NodeWatch, accept_connections, get_open_file_limit};
+use tokio::sync::Notify;
 
+use crate::cluster_probe::probe_cluster;
 use crate::state::Server;
 
 const THREAD_COUNT_MAX: usize = 8;
@@ -57,9 +61,14 @@ async fn serve_bus(server: &Server, mut bus: Bus) {
     let (mut inputs, mut outbox) = (Vec::new(), Outbox::default());
     let mut evictions = tokio::time::interval(EVICTION_INTERVAL);
     let mut expiries = tokio::time::interval(SESSION_EXPIRY_INTERVAL);
+    let contact = Notify::new();
+    let mut probes = pin!(probe_cluster(server.view.clone(), &contact));
+    bus.record_order_progress();
     loop {
         tokio::select! {
             () = bus.receive(&mut inputs) => {}
+            never = &mut probes => match never {},
+            () = contact.notified() => bus.record_order_progress(),
             _ = evictions.tick() => server.evict_idle_clients(),
             _ = expiries.tick() => server.close_expired_sessions(Instant::now()),
         }

@@ -9,6 +9,12 @@ use axum::http::StatusCode;
 use crate::error::ApiError;
 
 const CONNECTION_COUNT_MAX: usize = 16_384;
+const SESSION_COUNT_MAX: usize = 1 << 17;
+
+/// Returns the limit on the node's sessions with gateways and replicas.
+pub(crate) fn compute_session_limit(open_file_limit: usize) -> usize {
+    SESSION_COUNT_MAX.min(open_file_limit / 4)
+}
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Resource {
@@ -16,6 +22,8 @@ pub(crate) enum Resource {
     Requests,
     Subscriptions,
     MemoryBytes,
+    /// A subscription holds one session per shard for as long as it lasts.
+    SubscriptionSessions,
 }
 
 impl Resource {
@@ -25,27 +33,31 @@ impl Resource {
             Resource::Requests => "concurrent requests",
             Resource::Subscriptions => "subscriptions",
             Resource::MemoryBytes => "bytes of memory for requests",
+            Resource::SubscriptionSessions => "replica sessions for subscriptions",
         }
     }
 }
 
 /// The use of each [`Resource`] by one client, or by the node.
 pub(crate) struct Quota {
-    used: [AtomicUsize; 4],
-    limits: [usize; 4],
+    used: [AtomicUsize; 5],
+    limits: [usize; 5],
     /// The quota that a client's use also counts against.
     node: Option<Arc<Quota>>,
 }
 
 impl Quota {
     /// Connections get an eighth of `open_file_limit`: the other roles may use three quarters.
+    /// Subscriptions get half of the sessions, so that they never keep a submission or a read waiting.
     pub fn for_node(open_file_limit: usize) -> Arc<Quota> {
-        let limits = [CONNECTION_COUNT_MAX.min(open_file_limit / 8), 8192, 1024, 1 << 30];
+        let connection_count = CONNECTION_COUNT_MAX.min(open_file_limit / 8);
+        let session_count = compute_session_limit(open_file_limit) / 2;
+        let limits = [connection_count, 8192, 1024, 1 << 30, session_count];
         Arc::new(Quota { used: Default::default(), limits, node: None })
     }
 
     pub fn for_client(node: Arc<Quota>) -> Arc<Quota> {
-        let limits = [512, 256, 8, 128 << 20];
+        let limits = [512, 256, 8, 128 << 20, usize::MAX];
         Arc::new(Quota { used: Default::default(), limits, node: Some(node) })
     }
 

@@ -14,10 +14,9 @@ use lanecast_transport::{ClientCertificate, ClientCredentials, NodeWatch};
 use tokio::sync::Semaphore;
 
 use crate::backend::Backend;
-use crate::quota::{Quota, Resource};
+use crate::quota::{Quota, Resource, compute_session_limit};
 use crate::routes::build_router;
 
-const SESSION_COUNT_MAX: usize = 1 << 17;
 /// A certificate that starts no read or submission for this long loses its sessions, even if it is connected.
 const BACKEND_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -43,7 +42,7 @@ struct Clients {
 impl Server {
     pub fn new(view: NodeWatch, open_file_limit: usize) -> Server {
         let (clients, response_counts) = Default::default();
-        let session_count_max = SESSION_COUNT_MAX.min(open_file_limit / 4);
+        let session_count_max = compute_session_limit(open_file_limit);
         Server {
             view,
             router: build_router(),

@@ -236,4 +236,8 @@ impl StateMachine for Ledger {
         }
         redact_legs(&self.state.accounts, client_id, transaction.payload)
     }
+
+    fn convert_for_legacy_tail(&self, payload: &[u8], result: ResultCode) -> Option<Vec<u8>> {
+        crate::legacy_payloads::convert_to_transfer(payload, result)
+    }
 }

@@ -41,6 +41,7 @@ mod interest;
 mod interest_kernel;
 mod interest_pass;
 mod ledger;
+mod legacy_payloads;
 mod operation;
 mod prefetch;
 mod query;

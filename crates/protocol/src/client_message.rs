@@ -157,7 +157,7 @@ pub enum Response {
     Draining(bool),
     ProcessStatus(Box<ProcessStatus>),
     /// Replaces an empty `Transactions` while the order extends beyond a tail's position, and the
-    /// replica has not read that position yet.
+    /// replica has not read that position yet, and while the replica passes no round.
     TailWaiting {
         /// Whether the replica has come closer to the position since the last frame.
         has_progress: bool,
@@ -242,6 +242,12 @@ pub enum ErrorKind {
         resume_position: Position,
         epoch: Epoch,
     },
+}
+
+impl ErrorKind {
+    /// The replica's kind excludes the tail. It says nothing about the history that other replicas have.
+    pub const TAIL_NOT_SERVED: ErrorKind =
+        ErrorKind::HistoryUnavailable { earliest_position: Position(u64::MAX) };
 }
 
 /// The answer to a submission.

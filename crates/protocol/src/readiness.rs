@@ -33,7 +33,9 @@ impl RoleStatus {
             RoleStatus::Aggregator(root) if !root.closed_rounds.is_empty() => {
                 compute_round_lag(root.head.round, root.clock_round, round_duration)
             }
-            RoleStatus::Relay(_) | RoleStatus::Http(_) => return None,
+            RoleStatus::Relay(_) => return None,
+            // Release 0.4.0 does not probe the cluster, and reports its uptime.
+            RoleStatus::Http(_) if process.silence_us == process.load.uptime_us => return None,
             _ => Duration::from_micros(process.silence_us),
         };
         let alternative =

@@ -177,4 +177,9 @@ pub trait StateMachine: Send + 'static {
     ) -> Option<Vec<u8>> {
         None
     }
+
+    /// Returns what the tail of a client up to release 0.3.0 gets instead of a `payload` that it cannot decode.
+    fn convert_for_legacy_tail(&self, _payload: &[u8], _result: ResultCode) -> Option<Vec<u8>> {
+        None
+    }
 }

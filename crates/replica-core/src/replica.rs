@@ -69,6 +69,11 @@ pub trait ReplicaHost {
     /// Returns the size of the responses that `session`'s connection has not yet written.
     fn get_queued_bytes(&self, session: SessionId) -> usize;
 
+    /// Returns whether `session` is that of a client up to release 0.3.0.
+    fn is_legacy_session(&self, _session: SessionId) -> bool {
+        false
+    }
+
     /// Observes each batch right after it is applied.
     fn record_batch(&mut self, applied: AppliedBatch<'_>);
 

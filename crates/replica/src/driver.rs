@@ -361,6 +361,10 @@ impl ReplicaHost for StepHost<'_> {
         self.bus.get_queued_bytes(session)
     }
 
+    fn is_legacy_session(&self, session: SessionId) -> bool {
+        self.bus.is_legacy_session(session)
+    }
+
     fn record_batch(&mut self, applied: AppliedBatch<'_>) {
         self.audit_log.record_batch(applied, read_clock);
     }

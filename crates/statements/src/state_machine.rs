@@ -306,4 +306,8 @@ impl StateMachine for StatementLedger {
     fn redact_payload(&self, client_id: ClientId, transaction: Transaction<'_>) -> Option<Vec<u8>> {
         self.ledger.redact_payload(client_id, transaction)
     }
+
+    fn convert_for_legacy_tail(&self, payload: &[u8], result: ResultCode) -> Option<Vec<u8>> {
+        self.ledger.convert_for_legacy_tail(payload, result)
+    }
 }

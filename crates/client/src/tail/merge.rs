@@ -19,6 +19,12 @@ impl From<TailBatch> for PendingRows {
 }
 
 impl PendingRows {
+    /// Rows without a commit time precede all others of the order.
+    pub fn find_position_without_time(&self) -> Option<Position> {
+        let &(position, _) = self.frame.outcomes.get(self.row_index)?;
+        self.frame.find_time(position).is_none().then_some(position)
+    }
+
     fn find_position_below(&self, end: Position) -> Option<Position> {
         let &(position, _) = self.frame.outcomes.get(self.row_index)?;
         (position < end).then_some(position)

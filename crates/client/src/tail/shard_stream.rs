@@ -19,7 +19,7 @@ pub(super) struct ShardStream {
     pub rows: PendingRows,
     /// The outcome of the last `receive_rows`, until the tail takes it.
     pub outcome: Option<Result<(), ClientError>>,
-    /// How long the calls since the last progress have waited for positions that exist.
+    /// How long the calls since the last progress have waited for positions that exist, or on stalled replicas.
     unserved_duration: Duration,
 }
 
@@ -34,6 +34,11 @@ impl ShardStream {
             outcome: None,
             unserved_duration: Duration::ZERO,
         }
+    }
+
+    /// Returns whether its last frame was from a replica that has stalled or not reached `end`.
+    pub fn is_unserved(&self) -> bool {
+        !self.unserved_duration.is_zero()
     }
 
     /// Drops what it has received, and continues at `from` on a new connection.
@@ -72,12 +77,13 @@ impl ShardStream {
                 (self.rows, self.end) = (batch.into(), end);
                 self.link.record_tail_progress();
             }
-            // A partitioned replica reports its own applied position as the end of the order.
+            // A partitioned replica of release 0.4.0 reports its own applied position as the end of the order.
             TailFrame::Transactions(..) if from >= known_head => {}
             TailFrame::Waiting { has_progress: true } => {}
             TailFrame::Transactions(..) | TailFrame::Waiting { has_progress: false } => {
                 self.unserved_duration = unserved_duration;
-                self.link.record_failure(&format!("it has not read position={from} yet"));
+                let cause = format!("it has stalled, or has not read position={from} yet");
+                self.link.record_failure(&cause);
             }
         }
         Ok(())

@@ -40,25 +40,34 @@ impl Drop for MockNode {
 
 impl MockCluster {
     /// Creates one region with three gateways and two replicas, none of them running.
+    #[allow(dead_code)] // Not every test binary has these counts.
     pub fn new(bank_count: u32) -> MockCluster {
         MockCluster::with_lane_nodes(bank_count, 3)
     }
 
     /// Does what [`MockCluster::new`] does, with `lane_node_count` lane nodes, each also a gateway.
     pub fn with_lane_nodes(bank_count: u32, lane_node_count: usize) -> MockCluster {
+        MockCluster::with_node_counts(bank_count, lane_node_count, 2)
+    }
+
+    pub fn with_node_counts(
+        bank_count: u32,
+        lane_node_count: usize,
+        replica_count: usize,
+    ) -> MockCluster {
         let reserve_port = |_| {
             let socket = TcpSocket::new_v4().unwrap();
             socket.set_reuseaddr(true).unwrap();
             socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
             socket
         };
-        let sockets: Vec<_> = (0..lane_node_count + 2).map(reserve_port).collect();
+        let sockets: Vec<_> = (0..lane_node_count + replica_count).map(reserve_port).collect();
         let options = InitOptions {
             regions: vec!["east".into()],
             rtt_ms: BTreeMap::new(),
             lane_count: 1,
             lane_node_count,
-            replica_count: 2,
+            replica_count,
             force: true,
             bank_count,
             addresses: sockets
@@ -117,8 +126,9 @@ impl MockCluster {
         )
         .unwrap();
         let replicas = self.config.rank_endpoints(Role::Replica, "east", 0);
-        let nodes = Vec::from_iter(replicas.iter().map(|endpoint| endpoint.node));
-        let statement_nodes = nodes.clone();
+        let statement_nodes = Vec::from_iter(replicas.iter().map(|endpoint| endpoint.node));
+        let mut nodes = statement_nodes.clone();
+        nodes.retain(|&id| self.config.find_node(id).unwrap().is_full_replica());
         let replica_list =
             Response::ReplicaList { revision: self.config.revision, nodes, statement_nodes };
         let (stop_sender, stop) = oneshot::channel();

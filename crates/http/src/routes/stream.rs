@@ -11,7 +11,7 @@ use axum::body::Body;
 use axum::http::{Uri, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
-use lanecast_client::{Tail, TailBatch};
+use lanecast_client::{ClientError, Tail, TailBatch};
 use lanecast_postings::{IntegerStyle, JsonRecord, Record};
 use lanecast_protocol::{Epoch, Position};
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,7 @@ use crate::state::Caller;
 
 /// A chunk ends with the line that reaches this size.
 const CHUNK_BYTES: usize = 32 << 10;
-/// The longest time without a line.
+/// The longest time without a line, unless the tail has stalled.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize, IntoParams)]
@@ -85,6 +85,10 @@ pub(super) async fn stream_transactions(
     }
     let permit = caller.quota.acquire_permit(Resource::Subscriptions, 1)?;
     let backend = caller.get_backend();
+    let reader = backend.open_reader()?;
+    let session_permit = caller
+        .quota
+        .acquire_permit(Resource::SubscriptionSessions, reader.count_tail_sessions())?;
     let mut end = Position(to.saturating_add(1));
     if follow == Some(false) {
         let search = backend.fetch_head_position();
@@ -92,9 +96,9 @@ pub(super) async fn stream_transactions(
             limit_duration(CALL_TIMEOUT, "the search for the end of the order", search).await?;
         end = head.clamp(Position(from), end);
     }
-    let mut tail = backend.open_reader()?.tail_in_epoch(Position(from), Epoch(epoch.unwrap_or(0)));
+    let mut tail = reader.tail_in_epoch(Position(from), Epoch(epoch.unwrap_or(0)));
     // A failure of the first frame still gets a status code.
-    let first_batch = tail.receive().await?;
+    let first_batch = receive_current_batch(&mut tail).await?;
 
     let (chunks, mut receiver) = mpsc::channel(1);
     let writer = LineWriter {
@@ -108,11 +112,22 @@ pub(super) async fn stream_transactions(
             () = writer.write_subscription(tail, first_batch, end) => {}
             () = chunks.closed() => {}
         }
-        drop(permit);
+        drop((permit, session_permit));
     });
     let chunks = futures_util::stream::poll_fn(move |context| receiver.poll_recv(context));
     let body = Body::from_stream(chunks.map(Ok::<_, Infallible>));
     Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], body).into_response())
+}
+
+/// Skips the empty batches of a stalled tail until its deadline, so that `progress` never hides an outage.
+async fn receive_current_batch(tail: &mut Tail) -> Result<TailBatch, ClientError> {
+    let start = tail.get_next_position();
+    loop {
+        let batch = tail.receive().await?;
+        if tail.get_next_position() > start || !tail.is_stalled() {
+            return Ok(batch);
+        }
+    }
 }
 
 struct LineWriter {
@@ -136,7 +151,7 @@ impl LineWriter {
                 self.append_line(Content::Progress, next_position);
                 self.flush_lines().await;
             }
-            match tail.receive().await {
+            match receive_current_batch(&mut tail).await {
                 Ok(batch) => {
                     self.epoch = tail.get_epoch();
                     self.write_transactions(batch, end).await;

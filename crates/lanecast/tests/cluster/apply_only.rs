@@ -2,8 +2,9 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::time::Duration;
 
-use lanecast_client::{ClientError, Reader};
+use lanecast_client::{ClientError, ClientOptions, Reader};
 use lanecast_protocol::{ClusterConfig, HistoryPolicy, Position, Role};
 use lanecast_testbed::cluster::PortReservation;
 use lanecast_testbed::workload::Topology;
@@ -26,11 +27,20 @@ fn build_mixed_topology() -> Topology {
 
 /// Returns the operator's reader with a cluster file that lists only `names` as replicas, and all as full.
 fn open_reader_without_kinds(cluster: &TestCluster, names: &[&str]) -> Reader {
+    open_reader_with_deadline(cluster, names, WAIT_TIMEOUT)
+}
+
+fn open_reader_with_deadline(cluster: &TestCluster, names: &[&str], deadline: Duration) -> Reader {
     let mut config = ClusterConfig::clone(cluster.get_config());
     config.nodes.retain(|node| !node.name.starts_with("replica") || names.contains(&&*node.name));
     config.nodes.iter_mut().for_each(|node| node.apply_only = false);
     let credentials = cluster.load_credentials(OPERATOR);
-    Reader::new(Arc::new(config), &credentials, build_client_options()).unwrap()
+    Reader::new(
+        Arc::new(config),
+        &credentials,
+        ClientOptions { deadline, ..build_client_options() },
+    )
+    .unwrap()
 }
 
 async fn read_postings(reader: &Reader, end: usize) -> Vec<Posting> {
@@ -76,11 +86,12 @@ async fn results_need_no_full_replica_and_readers_find_one() {
         open_reader_without_kinds(&cluster, &[&apply_only_names[..], &FULL_REPLICAS[1..]].concat());
     cluster.kill_node(FULL_REPLICAS[1]).unwrap();
     let mut tail = reader.tail(Position(0));
-    let wait = tokio::time::timeout(std::time::Duration::from_secs(1), tail.receive());
+    let wait = tokio::time::timeout(Duration::from_secs(1), tail.receive());
     assert!(wait.await.is_err(), "a tail ended or advanced without a full replica");
     cluster.restart_node(FULL_REPLICAS[1]).unwrap();
     assert!(read_postings(&reader, expected.len()).await == expected);
-    let reader = open_reader_without_kinds(&cluster, &apply_only_names);
+    // Refusals of a kind do not end the tail before its deadline.
+    let reader = open_reader_with_deadline(&cluster, &apply_only_names, Duration::from_secs(10));
     let error = reader.tail(Position(0)).receive().await.unwrap_err();
     assert!(error.to_string().contains("apply_only = true"), "{error}");
 }

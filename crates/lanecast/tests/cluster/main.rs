@@ -35,6 +35,7 @@ mod iso20022;
 mod leader_crash;
 mod ledger;
 mod ledger_model;
+mod legacy_tails;
 mod machines;
 mod membership;
 mod misconfiguration;

@@ -91,6 +91,7 @@ impl<S: StateMachine> Replica<S> {
             has_apply_backlog: stream.has_ready_batches(),
             archive: archiver.as_mut().map(|archiver| &mut archiver.link),
             get_queued_bytes: &|session| host.get_queued_bytes(session),
+            is_legacy_session: &|session| host.is_legacy_session(session),
         };
         has_work |= tails.poll_tails(now, context, outbox)?;
         Ok(has_work)

@@ -62,7 +62,7 @@ impl Session {
 }
 
 /// An apply-only replica has no history outside its shard. A client that does not know the replicas' kinds then asks
-/// the others without a delay, and reports the earliest position that any of them has.
+/// the others without a delay.
 fn check_tail_shard(
     node: &NodeConfig,
     shard: Option<TailShard>,
@@ -74,8 +74,8 @@ fn check_tail_shard(
         return Ok(());
     }
     let served = node.tail_shard.map_or("no tails".to_owned(), |own| format!("only shard={own}"));
-    let kind = ErrorKind::HistoryUnavailable { earliest_position: Position(u64::MAX) };
-    Err((kind, format!("the replica has apply_only = true, and serves {served}")))
+    let message = format!("the replica has apply_only = true, and serves {served}");
+    Err((ErrorKind::TAIL_NOT_SERVED, message))
 }
 
 impl<S: StateMachine> Replica<S> {

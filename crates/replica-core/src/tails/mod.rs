@@ -76,6 +76,7 @@ pub(crate) struct TailContext<'a, S> {
     pub has_apply_backlog: bool,
     pub archive: Option<&'a mut ArchiveLink>,
     pub get_queued_bytes: &'a dyn Fn(SessionId) -> usize,
+    pub is_legacy_session: &'a dyn Fn(SessionId) -> bool,
 }
 
 pub(crate) struct TailSet {
@@ -97,6 +98,8 @@ pub(crate) struct TailSet {
     next_sender: SessionId,
     /// The applied round of the last pass.
     applied_round: Round,
+    /// From then on, the replica counts as stalled unless it applies another round. The first pass sets it.
+    stall_time: Option<Timestamp>,
     /// Until then, the replica counts as having a subscriber: a live tail whose client reads.
     subscribed_until: Timestamp,
 }
@@ -121,6 +124,7 @@ impl TailSet {
             next_reader: SessionId(0),
             next_sender: SessionId(0),
             applied_round: Round(0),
+            stall_time: None,
             subscribed_until: Timestamp(0),
         }
     }
@@ -134,7 +138,12 @@ impl TailSet {
         from: Position,
         outbox: &mut Outbox,
     ) {
-        let client_tails = self.tails.values().filter(|tail| tail.client_id == client_id);
+        // A full replica that stands in for several shards gets a tail of each per subscription. With one limit for
+        // all, every subscription could hold some of its shards and wait for the others.
+        let find_group = |shard: Option<TailShard>| self.foreign_shards.get(&shard?);
+        let client_tails = (self.tails.values()).filter(|tail| {
+            tail.client_id == client_id && find_group(tail.shard) == find_group(shard)
+        });
         let (kind, message) = if self.tails.contains_key(&session) {
             (ErrorKind::Invalid, "the session already has a tail".to_owned())
         } else if client_tails.count() >= CLIENT_TAIL_COUNT_MAX {
@@ -269,9 +278,13 @@ impl TailSet {
         self.live_chunks.evict_chunks(recent_start);
         let has_new_round =
             std::mem::replace(&mut self.applied_round, applied_round) != applied_round;
+        if has_new_round || self.stall_time.is_none() {
+            self.stall_time = Some(now + STALL_TIMEOUT);
+        }
         let (mut history_tails, mut counts) = (Vec::new(), TailCounts::default());
         for (&session, tail) in &mut self.tails {
             let position = tail.get_position();
+            tail.is_legacy.get_or_insert_with(|| (context.is_legacy_session)(session));
             tail.update_flow_control(now, get_queued_bytes(session), position < recent_start);
             let is_reading_bank = usize::from(!tail.is_blocked() && !tail.client_id.may_read_all());
             counts.blocked += usize::from(tail.is_blocked());
@@ -301,8 +314,9 @@ impl TailSet {
         let has_new_chunks =
             self.scans.poll_scans(now, &mut history_tails, applied_state, &mut history, outbox)?;
         let has_unread_chunks = self.read_chunks(now, state, released, counts)?;
-        self.send_frames(now, recent_start, head.max(applied), outbox);
-        self.end_failed_tails(now, recent_start.min(released), head, outbox);
+        let current_head = (Some(now) < self.stall_time).then(|| head.max(applied));
+        self.send_frames(now, recent_start, current_head, outbox);
+        self.end_failed_tails(now, recent_start.min(released), outbox);
         Ok(has_new_chunks || has_unread_chunks)
     }
 
@@ -373,7 +387,7 @@ impl TailSet {
         &mut self,
         now: Timestamp,
         recent_start: Position,
-        head: Position,
+        head: Option<Position>,
         outbox: &mut Outbox,
     ) {
         let tail_count = self.tails.len();
@@ -394,13 +408,7 @@ impl TailSet {
         }
     }
 
-    fn end_failed_tails(
-        &mut self,
-        now: Timestamp,
-        history_end: Position,
-        head: Position,
-        outbox: &mut Outbox,
-    ) {
+    fn end_failed_tails(&mut self, now: Timestamp, history_end: Position, outbox: &mut Outbox) {
         self.tails.retain(|&session, tail| {
             if tail.flow_control.measure_unread_duration(now) >= UNREAD_TIMEOUT {
                 tracing::info!(client_id = %tail.client_id, "closing a tail that is not read");
@@ -416,7 +424,7 @@ impl TailSet {
             let Some((kind, message)) = tail.failure.take() else { return true };
             tracing::debug!(client_id = %tail.client_id, message, "ending a tail");
             if tail.has_unsent_positions() {
-                outbox.send_response(session, tail.take_frame(now, head));
+                outbox.send_response(session, tail.take_frame(now, None));
             }
             outbox.send_response(session, Response::Error { kind, message });
             false

@@ -41,6 +41,8 @@ pub(super) struct Tail {
     pub client_id: ClientId,
     /// The lanes that it reads, unless it reads all.
     pub shard: Option<TailShard>,
+    /// Whether its client is of release 0.3.0 or earlier. Its first pass sets this.
+    pub is_legacy: Option<bool>,
     pub opened_at: Timestamp,
     position: Position,
     /// The latest known point in the lanes' logs at or before `position`. A new scan starts there,
@@ -71,6 +73,7 @@ impl Tail {
         Tail {
             client_id,
             shard,
+            is_legacy: None,
             opened_at: now,
             position: from,
             cursor: None,
@@ -141,6 +144,7 @@ impl Tail {
         frame_bytes_max: usize,
         state_machine: &impl StateMachine,
     ) -> usize {
+        let is_legacy = self.is_legacy == Some(true);
         let Tail { client_id, outcomes, times, transactions, .. } = self;
         let push_if_visible = |position, transaction: Transaction<'_>, result| {
             let is_record = transaction.is_control_record();
@@ -152,6 +156,9 @@ impl Tail {
                 let redact_payload = || state_machine.redact_payload(*client_id, transaction);
                 let redacted = if is_record { None } else { redact_payload() };
                 let payload = redacted.as_deref().unwrap_or(transaction.payload);
+                let convert_payload = || state_machine.convert_for_legacy_tail(payload, result);
+                let converted = if is_legacy && !is_record { convert_payload() } else { None };
+                let payload = converted.as_deref().unwrap_or(payload);
                 outcomes.push((position, result));
                 push_time(times, position, chunk.find_time(position));
                 transactions.push(Transaction { payload, ..transaction });
@@ -178,11 +185,12 @@ impl Tail {
         self.position > self.sent_end
     }
 
-    /// Returns the next frame. `head` is the end of the order, as far as the replica knows.
-    pub fn take_frame(&mut self, now: Timestamp, head: Position) -> Response {
+    /// Returns the next frame. `head` is the end of the order, or `None` if the replica has stalled: an empty frame
+    /// at the end would then present it as an idle order.
+    pub fn take_frame(&mut self, now: Timestamp, head: Option<Position>) -> Response {
         self.last_frame_at = Some(now);
         let has_progress = std::mem::take(&mut self.has_progress_since_frame);
-        if !self.has_unsent_positions() && self.position < head {
+        if !self.has_unsent_positions() && head.is_none_or(|head| self.position < head) {
             return Response::TailWaiting { has_progress };
         }
         self.sent_end = self.position;

@@ -2,7 +2,7 @@
 
 use lanecast_protocol::*;
 
-use crate::cluster::{Cluster, FIRST_REPLICA_ID, ROUND_MS};
+use crate::cluster::{Cluster, Counter, FIRST_REPLICA_ID, ROUND_MS};
 use crate::sessions::assert_complete_tail;
 use crate::shared_history::{find_end, wait_until_current};
 
@@ -113,4 +113,44 @@ fn tails_that_wait_for_their_turn_do_not_end() {
         cluster.advance_time(1);
     }
     assert!(sessions.iter().all(|&session| !has_ended(&cluster, session)));
+}
+
+#[test]
+fn stalled_replica_does_not_present_the_order_as_idle() {
+    let mut cluster = start_shard_replica(ALL_LANES);
+    cluster.run_rounds(10);
+    cluster.wait_until_applied(1000);
+    for (id, stall_ms, is_stalled) in [(1, 0, false), (2, 2000, true)] {
+        cluster.advance_time(stall_ms);
+        let head = cluster.get_head();
+        let session = start_shard_tail(&mut cluster, id, ALL_LANES, head);
+        cluster.advance_time(500);
+        let frame = cluster.take_responses(session).pop().unwrap();
+        let is_waiting = matches!(frame, Response::TailWaiting { has_progress: false });
+        assert_eq!(is_waiting, is_stalled, "{frame:?}");
+    }
+}
+
+#[test]
+fn full_replica_limits_the_tails_of_each_shard_that_it_stands_in_for() {
+    let mut cluster = Cluster::with_peers(4, 0, 3, Counter::new("counter"));
+    let shards = Vec::from_iter(TailShard::iter_all(2));
+    cluster.update_config(|config| {
+        for (node, &shard) in
+            config.nodes[usize::from(FIRST_REPLICA_ID) + 1..].iter_mut().zip(&shards)
+        {
+            (node.apply_only, node.tail_shard) = (true, Some(shard));
+        }
+    });
+    cluster.restart_replica();
+    for index in 0..18 {
+        let session = cluster.open_session(index, ClientId(1));
+        let shard = shards[index as usize % 2];
+        cluster.send_request(session, Request::build_tail(Position(0), Epoch(0), Some(shard)));
+        assert_eq!(
+            cluster.take_responses(session).len(),
+            usize::from(index >= 16),
+            "index={index}"
+        );
+    }
 }

@@ -109,6 +109,23 @@ impl InboundConnection {
         })
     }
 
+    /// Returns whether the peer is of release 0.3.0 or earlier.
+    pub fn is_legacy(&self) -> bool {
+        self.wire_version <= 2
+    }
+
+    /// Returns the form of `response` that the peer understands.
+    pub fn convert_response(&self, mut response: Response) -> Response {
+        // Release 0.2.0, the only one that enables no receipts, reports the history as gone after six such answers.
+        if let Response::Error { kind: kind @ ErrorKind::TAIL_NOT_SERVED, .. } = &mut response
+            && self.is_legacy()
+            && !self.upload_receipts.is_enabled
+        {
+            *kind = ErrorKind::Unavailable;
+        }
+        response.convert_to_version(self.wire_version)
+    }
+
     /// Returns whether the peer may stay connected under `view`. If not, the caller must drop the
     /// connection without another read.
     pub fn apply_view(&self, view: &NodeView, inputs: &mut Vec<Input>) -> bool {

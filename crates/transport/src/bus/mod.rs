@@ -188,6 +188,11 @@ impl Bus {
             .map_or(0, |inbound| inbound.shared.lock_state().get_queued_bytes())
     }
 
+    /// Returns whether `session` is that of a client up to release 0.3.0.
+    pub fn is_legacy_session(&self, session: SessionId) -> bool {
+        self.inbound.get(&session).is_some_and(InboundConnection::is_legacy)
+    }
+
     /// Closes `session` after the responses already passed to `send`. As for any session,
     /// `receive` then delivers one `SessionClosed`.
     pub fn close_session(&mut self, session: SessionId) {
@@ -215,7 +220,7 @@ impl Bus {
 
     /// Returns whether the responses of the session's client, or of all, are over their limit.
     fn queue_response(&mut self, session: SessionId, response: Response) -> bool {
-        let Some(InboundConnection { shared, peer, wire_version, .. }) = self.inbound.get(&session)
+        let Some(inbound @ InboundConnection { shared, peer, .. }) = self.inbound.get(&session)
         else {
             return false;
         };
@@ -226,7 +231,7 @@ impl Bus {
         if is_full {
             tracing::warn!(?peer, queued_bytes, "closing a session that does not read");
             state.disconnect();
-        } else if state.queue_message(response.convert_to_version(*wire_version)) {
+        } else if state.queue_message(inbound.convert_response(response)) {
             self.unflushed[TrafficClass::Session as usize].push(shared.clone());
         }
         let is_over_limit = state.is_over_limit();

@@ -220,6 +220,11 @@ impl Bus {
         self.send(&mut Outbox::default());
     }
 
+    /// Records that the order advances, for a role that receives no summaries.
+    pub fn record_order_progress(&mut self) {
+        self.handle.monitor.head.1 = read_clock();
+    }
+
     /// Records that a step of the role and its writes took `duration`.
     pub fn record_step(&self, duration: Duration) {
         let sample = StageSample { stage: Stage::Step, duration, weight: 1 };

@@ -160,6 +160,15 @@ impl ClientCredentials {
         ClientCredentials { identity, cluster_id, key, session_permits: None }
     }
 
+    /// Returns credentials with which an `http` node reads the head for its readiness: those of a delegate of the
+    /// operator, with the serial number of the node's own certificate.
+    pub fn for_http_probes(node: NodeWatch) -> ClientCredentials {
+        let view = node.borrow().clone();
+        let identity = crate::access::build_operator_identity(&view.config);
+        let serial = view.credentials.get_certificate().serial;
+        ClientCredentials::delegate(node, ClientCertificate { identity, serial, presented: None })
+    }
+
     /// Counts the sessions of delegated credentials against the limit for submissions, which reads cannot exhaust.
     pub fn with_submission_limit(mut self) -> ClientCredentials {
         if let ClientKey::Delegated { is_for_submissions, .. } = &mut self.key {

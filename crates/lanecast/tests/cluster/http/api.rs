@@ -23,10 +23,19 @@ impl Api {
     }
 
     pub fn with_credentials(cluster: &TestCluster, credentials: Option<&Path>) -> Api {
-        let authority = cluster.get_directory().get_client_path("operator");
         let address = cluster.get_config().nodes.iter().find_map(|node| node.http_address.as_ref());
+        Api::build_for_address(cluster, credentials, address.unwrap())
+    }
+
+    pub fn with_address(cluster: &TestCluster, client_name: &str, address: &str) -> Api {
+        let credentials = cluster.get_directory().get_client_path(client_name);
+        Api::build_for_address(cluster, Some(&credentials), address)
+    }
+
+    fn build_for_address(cluster: &TestCluster, credentials: Option<&Path>, address: &str) -> Api {
+        let authority = cluster.get_directory().get_client_path("operator");
         let client = build_https_client(&authority, credentials).unwrap();
-        Api { client, url: format!("https://{}/v1", address.unwrap()) }
+        Api { client, url: format!("https://{address}/v1") }
     }
 
     pub fn build_get(&self, path: &str) -> RequestBuilder {

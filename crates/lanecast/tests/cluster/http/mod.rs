@@ -8,6 +8,7 @@ mod endpoints;
 #[path = "../../../../http/examples/http_benchmark/https_client.rs"]
 mod https_client;
 mod limits;
+mod own_node;
 
 use std::time::{Duration, Instant};
 

@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
 
 /** A lookup or a cancellation. Its answers have the code 200 also if the node cannot reach the cluster. */
 final class IdRequest implements NodePool.Attempt<List<LookupAnswer>> {
-    /** A cancellation is a submission and a lookup, each of which may take the node 12 s. */
-    private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(27);
+    /** A cancellation is a submission and two lookups, each of which may take the node 12 s. */
+    private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(36);
 
     private final String path;
     private final byte[] body;
