@@ -1,0 +1,35 @@
+# Telling a lost payment from a wrong ID
+
+A cancellation exists for an ID that is unused because its payment never arrived. A wrong ID is unused too, and was confirmed as `cancelled` while the payment stood. Six reproductions
+showed that, with a trimmed or truncated ID, another date, another client, and the `TxId` of a transfer that has a `UETR`.
+
+| Option | Outcome |
+|---|---|
+| Require a flag for each unused ID | Rejected. Every real cancellation would carry it, so it adds no information, and it breaks every program. |
+| Take only whole payments, and search the statements for the same accounts and amount | Rejected. Equal payments are common, and a bank that has only its IDs could not cancel. |
+| Let the lane search all dates of an ID | Rejected. The index is keyed by a hash that includes the date, so it needs a new format or as many reads. |
+| Cancel every spelling and date | Rejected. It blocks up to 125 IDs that may belong to other payments. |
+| Search every padded width of an ID | Rejected for up to 126 more lookups per ID. The padding was lost in the command's own reader, which now refuses or keeps it. |
+| **Never alter an ID in the reader, and look up the similar IDs first** | Chosen. It needs no new message, so it works against release 0.4.0. |
+
+One similar ID fails the whole call: a wrong date or client probably applies to the other IDs too. Only a posted or pending transaction counts, so a rejected or cancelled neighbour blocks nothing.
+An inconclusive lookup cancels nothing. Claims of pacs.008 references are searched again afterwards, since a transfer claims first and then looks for a cancellation.
+
+The library's lookups do not search other dates. A bank that reuses IDs each day needs `not_seen` for its recovery, and it would take 63 times as many lookups.
+
+## Cost
+
+One local cluster on 3 shared CPUs, three alternating runs. The new command is a development build, and the old one was built separately, so the ratios are approximate.
+
+| `lanecast cancel` of unused IDs | Before | After |
+|---|--:|--:|
+| 1 | 0.05 to 0.11 s | 0.11 to 0.20 s |
+| 50,000 | 0.63 to 0.86 s | 2.89 to 3.18 s |
+| 5,000 with a date | 0.13 to 0.15 s | 4.07 to 4.20 s |
+
+The last two are near the default `look_ups_per_s`, of which they need 6 and 68 per ID.
+
+## What no search finds
+
+An ID with a wrong character is an unused ID like any other, and so is another bank's bare ID. The same holds for a similar ID that is still on its way to the leader, that has expired, or whose date is
+more than 31 days from both the given one and today. The answer names the ID that was used up, and the command's summary names the client.
