@@ -1,12 +1,14 @@
 //! One client identity's runtime, pipeline and readers.
 
 use std::error::Error;
+use std::ops::{Deref, DerefMut};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use lanecast_client::{
-    Client, ClientError, ClientOptions, Outcome, Reader, SimilarIdSearch, Tail, list_local_banks,
+    Client, ClientError, ClientOptions, Outcome, Reader, SimilarIdSearch, Tail, find_date_refusals,
+    list_local_banks,
 };
 use lanecast_ledger::{
     AccountId, AccountListQuery, QUERY_ACCOUNT_COUNT_MAX, StatementQuery, decode_balance_response,
@@ -47,8 +49,16 @@ struct ReaderLease<'a> {
     _permit: SemaphorePermit<'a>,
 }
 
-impl ReaderLease<'_> {
-    fn get_reader(&mut self) -> &mut Reader {
+impl Deref for ReaderLease<'_> {
+    type Target = Reader;
+
+    fn deref(&self) -> &Reader {
+        self.reader.as_ref().expect("only drop takes the reader")
+    }
+}
+
+impl DerefMut for ReaderLease<'_> {
+    fn deref_mut(&mut self) -> &mut Reader {
         self.reader.as_mut().expect("only drop takes the reader")
     }
 }
@@ -112,7 +122,7 @@ impl Session {
         &self,
         read: impl AsyncFnOnce(&mut Reader) -> Result<T, ClientError>,
     ) -> Result<T, ClientError> {
-        self.limit_duration(async { read(self.lease_reader().await?.get_reader()).await }).await
+        self.limit_duration(async { read(&mut *self.lease_reader().await?).await }).await
     }
 
     async fn limit_duration<T>(
@@ -147,11 +157,11 @@ impl Session {
         let mut lease = self.lease_reader().await?;
         let Some(directory) = self.default_client_directory.as_ref().filter(|_| owner.is_none())
         else {
-            return lease.get_reader().look_up_ids(owner, ids).await;
+            return lease.look_up_ids(owner, ids).await;
         };
         let other_clients = &list_local_banks(directory);
         let search = SimilarIdSearch { other_clients, ..SimilarIdSearch::default() };
-        let checked = lease.get_reader().look_up_similar_ids(ids, &search).await?;
+        let checked = lease.look_up_similar_ids(ids, &search).await?;
         let Some((index, similar_id)) = checked.similar_ids.first_key_value() else {
             return Ok(checked.statuses);
         };
@@ -166,10 +176,19 @@ impl Session {
             return Err(ClientError::Request { kind: ErrorKind::Invalid, message: message.into() });
         }
         let client = self.connect_client().await?;
-        client.cancel_ids(self.lease_reader().await?.get_reader(), ids).await
+        client.cancel_ids(&mut *self.lease_reader().await?, ids).await
     }
 
     async fn submit_postings(&self, postings: Vec<Posting>) -> Result<Vec<Outcome>, ClientError> {
+        // One posting gets the cluster's own answer.
+        if postings.len() > 1 {
+            let ids = Vec::from_iter(postings.iter().map(|posting| &posting.id));
+            let refusals = find_date_refusals(&ids, self.lease_reader()).await?;
+            if let Some((index, refusal)) = refusals.first_key_value() {
+                let message = format!("postings[{index}]: {refusal}; nothing was sent");
+                return Err(ClientError::Request { kind: ErrorKind::Invalid, message });
+            }
+        }
         let client = self.connect_client().await?;
         *lock_mutex(&self.client_used_at) = Instant::now();
         let transactions =

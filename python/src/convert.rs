@@ -132,7 +132,7 @@ fn extract_operation(object: &Bound<'_, PyAny>) -> PyResult<Operation> {
             Operation::Transfer { debit, credit, amount }
         }
         Some("multi_transfer") => Operation::MultiTransfer {
-            legs: extract_items(&object.getattr("legs")?, "legs", extract_leg)?,
+            legs: extract_items(&object.getattr("legs")?, "legs", extract_transfer_leg)?,
         },
         Some("open_accounts") => {
             let (first, count) =
@@ -186,7 +186,7 @@ fn extract_operation(object: &Bound<'_, PyAny>) -> PyResult<Operation> {
 fn extract_hold_operation(object: &Bound<'_, PyAny>, name: &str) -> PyResult<Operation> {
     let hold = HoldId(get_integer!(object, "hold"));
     if name == "post_exchange" {
-        let legs = extract_items(&object.getattr("legs")?, "legs", extract_leg)?;
+        let legs = extract_items(&object.getattr("legs")?, "legs", extract_transfer_leg)?;
         let legs = legs.try_into().map_err(|legs: Vec<_>| {
             InvalidRequestError::new_err(format!("legs has {} elements; expected 2", legs.len()))
         })?;
@@ -252,6 +252,15 @@ fn extract_frozen(object: &Bound<'_, PyAny>) -> PyResult<Frozen> {
             "frozen={name:?} is not debits, credits, both or none"
         ))
     })
+}
+
+/// Refuses the other operations that have the fields of a leg.
+fn extract_transfer_leg(object: &Bound<'_, PyAny>) -> PyResult<Leg> {
+    let name = object.getattr_opt(intern!(object.py(), "name"))?;
+    match name.as_ref().and_then(|name| name.extract::<&str>().ok()) {
+        Some("transfer") => extract_leg(object),
+        _ => Err(build_type_error(object, "a leg", "Transfer")),
+    }
 }
 
 fn extract_leg(object: &Bound<'_, PyAny>) -> PyResult<Leg> {

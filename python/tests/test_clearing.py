@@ -153,3 +153,23 @@ def test_wrong_id_or_client_cancels_nothing(
             default_client.cancel_ids([lost.transaction_id])
         with pytest.raises(lc.InvalidRequestError, match="client_id=1 is posted"):
             default_client.look_up_ids([paid.transaction_id])
+
+
+def test_leg_must_be_a_transfer(bank: Client) -> None:
+    legs = [lc.Post(debit=1, credit=2, amount=1, hold=1)] * 2
+    operations: list[lc.Operation] = [
+        lc.MultiTransfer(legs),  # type: ignore[arg-type]
+        lc.PostExchange(hold=1, legs=legs),  # type: ignore[arg-type]
+    ]
+    for operation in operations:
+        with pytest.raises(TypeError, match="a leg must be Transfer"):
+            bank.submit(Posting("wrong-leg", operation))
+
+
+def test_date_against_the_policy_sends_nothing(bank: Client, accounts: Accounts) -> None:
+    undated, other = accounts.build_postings(2)
+    date = datetime.date(2026, 3, 31)
+    dated = Posting(other.transaction_id, other.operation, transaction_id_date=date)
+    with pytest.raises(lc.InvalidRequestError, match=r"postings\[1\]"):
+        bank.submit_many([undated, dated])
+    assert bank.look_up_ids([undated.transaction_id])[0].status == "not_seen"

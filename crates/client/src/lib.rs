@@ -28,6 +28,7 @@ mod client;
 mod connection;
 mod driver;
 mod error;
+mod id_dates;
 mod ledger_reads;
 mod lookup;
 mod node_dialer;
@@ -49,6 +50,7 @@ pub use connection::{
     request_result_scrub, request_snapshot, update_id_expiry,
 };
 pub use error::{ClientError, TrySubmitError};
+pub use id_dates::{find_date_refusals, read_wall_clock};
 pub use lanecast_client_core::{
     Action, ClientOptions, Event, GatewayIndex, MemoryFull, PipelineCore,
 };

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use lanecast_ledger::{Rejection, build_claim_id};
 use lanecast_protocol::{
@@ -14,11 +14,10 @@ use lanecast_protocol::{
 use lanecast_transport::{ClientCredentials, ClusterDirectory};
 
 use crate::lookup::is_conclusive;
-use crate::{ClientError, Reader};
+use crate::{ClientError, Reader, read_wall_clock};
 
 /// Dates are searched within this many days of the ID's date, and of today.
 const DATE_DISTANCE_MAX: u16 = 31;
-const DAY: Duration = Duration::from_secs(86_400);
 
 /// Which IDs count as similar. The default has none.
 #[derive(Clone, Copy, Debug, Default)]
@@ -230,8 +229,7 @@ impl Reader {
         search: &SimilarIdSearch<'_>,
         checked: &mut CheckedIds,
     ) -> Result<(), ClientError> {
-        let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let today = BusinessDate((unix_time.as_secs() / DAY.as_secs()) as u16);
+        let today = BusinessDate(read_wall_clock().map_or(0, |now| now.to_unix_day() as u16));
         // Rule version 1 rejects a cancellation as malformed.
         let cancelled =
             [Rejection::Cancelled, Rejection::MalformedOperation].map(|result| Some(result.into()));

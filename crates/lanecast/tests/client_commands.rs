@@ -762,3 +762,11 @@ fn status_reports_answering_and_unreachable_roles() {
     assert!(report["nodes"][1]["roles"]["gateway"]["error"].as_str().unwrap().contains("refused"));
     assert_eq!(report["lanes"][0]["leader"], Value::Null);
 }
+
+#[test]
+fn an_idle_tail_ends_at_a_closed_pipe() {
+    let fixture = Fixture::start();
+    let mut child = fixture.spawn_command("tail --timeout 60");
+    BufReader::new(child.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
+    assert_eq!(child.wait().unwrap().code(), Some(0));
+}

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use lanecast_ledger::{AccountId, Currency, Frozen, HoldId, Leg, Operation};
 use lanecast_protocol::limits::TRANSACTION_ID_BYTES_MAX;
-use lanecast_protocol::{BusinessDate, ClientId, Refusal, RuleVersion};
+use lanecast_protocol::{BusinessDate, ClientId, CommitTime, Refusal, RuleVersion};
 use serde_json::value::RawValue;
 
 use crate::field::Field;
@@ -115,6 +115,7 @@ pub(crate) struct Fields<'a> {
     /// The date of the ID, if the field `transaction_id_date` is absent.
     default_id_date: Option<BusinessDate>,
     pub is_for_cancellation: bool,
+    now: Option<CommitTime>,
     /// The CSV cell of the ID, if trimming has changed it.
     pub padded_id: Option<&'a str>,
     /// The `payload_hex` of an export's row, which applies if the row has no operation.
@@ -124,8 +125,8 @@ pub(crate) struct Fields<'a> {
 
 impl<'a> Fields<'a> {
     pub fn with_options(options: &ReadOptions) -> Fields<'a> {
-        let ReadOptions { major_units, default_id_date, is_for_cancellation, .. } = *options;
-        Fields { major_units, default_id_date, is_for_cancellation, ..Fields::default() }
+        let ReadOptions { major_units, default_id_date, is_for_cancellation, now, .. } = *options;
+        Fields { major_units, default_id_date, is_for_cancellation, now, ..Fields::default() }
     }
 
     pub fn set_text(&mut self, field: Field, text: Cow<'a, str>) {
@@ -146,6 +147,11 @@ impl<'a> Fields<'a> {
 
     pub fn into_posting(mut self) -> Result<Posting, InvalidPosting> {
         let id = self.take_id()?;
+        let date_and_time = BusinessDate::split_id(&id).0.zip(self.now);
+        if date_and_time.is_some_and(|(date, now)| date.is_too_far_after(now)) {
+            let message = Refusal::DateTooFar.to_string();
+            return Err(Field::TransactionIdDate.build_error(message).with_id(id));
+        }
         if let Some(digits) = self.payload_digits
             && self.texts.iter().all(Option::is_none)
         {

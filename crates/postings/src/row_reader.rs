@@ -6,7 +6,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::sync::LazyLock;
 
 use encoding_rs::{Encoding, UTF_8};
-use lanecast_protocol::{BusinessDate, ClientId};
+use lanecast_protocol::{BusinessDate, ClientId, CommitTime};
 use regex::Regex;
 
 use crate::csv_cells::{Cells, RowEnd};
@@ -42,6 +42,8 @@ pub struct ReadOptions {
     pub default_id_date: Option<BusinessDate>,
     /// Whether the IDs are used up for good, so that no line is guessed to be one.
     pub is_for_cancellation: bool,
+    /// A posting is invalid if the date of its ID is too far after this time.
+    pub now: Option<CommitTime>,
 }
 
 impl ReadOptions {

@@ -8,7 +8,7 @@ use axum::Extension;
 use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::response::Response;
-use lanecast_client::Outcome;
+use lanecast_client::{Outcome, find_date_refusals};
 use lanecast_postings::{
     IntegerStyle, JsonRecord, Posting, Record, Value, parse_portable_json_posting,
 };
@@ -17,6 +17,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
+use crate::backend::{CALL_TIMEOUT, limit_duration};
 use crate::body::{
     ELEMENT_MEMORY_BYTES, LazyArray, build_json_response, deserialize_elements, parse_json,
     read_json_body,
@@ -94,6 +95,9 @@ pub(super) async fn submit_batch(
         tokio::task::coop::consume_budget().await;
     }
     drop(body);
+    if refusal.is_none() {
+        refusal = check_id_dates(&caller, &postings).await?;
+    }
     if let Some(refusal) = refusal {
         // Its size grows with the batch, so it keeps the permit.
         let response = build_json_response(&refusal, memory);
@@ -115,6 +119,24 @@ pub(super) async fn submit_batch(
         set_retry_after(&mut response, delay);
     }
     Ok(response)
+}
+
+/// Returns the answer to a batch of which the cluster would refuse an ID for its date.
+async fn check_id_dates(
+    caller: &Caller,
+    postings: &[Posting],
+) -> Result<Option<Box<ErrorBody>>, ApiError> {
+    let ids = Vec::from_iter(postings.iter().map(|posting| &posting.id));
+    let backend = caller.get_backend();
+    let search = find_date_refusals(&ids, backend.lookup_readers.lease_reader());
+    let refusals = limit_duration(CALL_TIMEOUT, "the check of the ID dates", search).await?;
+    let mut errors = refusals.into_iter().map(|(index, refusal)| {
+        let field = Some("transaction_id_date".to_owned());
+        ApiError::new(StatusCode::BAD_REQUEST, refusal).with_location(field, Some(index))
+    });
+    let Some(ApiError { mut body, .. }) = errors.next() else { return Ok(None) };
+    errors.for_each(|error| body.push_further_error(error));
+    Ok(Some(body))
 }
 
 fn parse_posting(json: &RawValue, index: Option<usize>) -> Result<Posting, ApiError> {

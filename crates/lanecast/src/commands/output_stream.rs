@@ -7,14 +7,16 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags, Stat, fcntl_getfl, fstat, open, stat};
 use rustix::io::{FdFlags, fcntl_getfd, retry_on_intr};
 
 const DESCRIPTOR_DIRECTORY: &str = "/dev/fd";
 /// The kernel's limit on the symbolic links in a path.
 const LINK_COUNT_MAX: usize = 40;
+const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Runs before Rust's runtime, which would replace a closed output with a writable `/dev/null`.
 #[used]
@@ -76,6 +78,21 @@ impl OutputStream {
             rustix::stdio::dup2_stderr(&file)?;
         }
         Ok(OutputStream(file))
+    }
+}
+
+impl OutputStream {
+    /// Returns the error of a write once no process reads this pipe or socket. It never ends for a file.
+    pub async fn wait_until_closed(&self) -> io::Error {
+        loop {
+            tokio::time::sleep(CLOSE_CHECK_INTERVAL).await;
+            let mut descriptors = [PollFd::new(&self.0, PollFlags::empty())];
+            if poll(&mut descriptors, Some(&Timespec::default())).is_ok()
+                && descriptors[0].revents().intersects(PollFlags::ERR | PollFlags::HUP)
+            {
+                return io::ErrorKind::BrokenPipe.into();
+            }
+        }
     }
 }
 

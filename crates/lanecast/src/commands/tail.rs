@@ -69,11 +69,13 @@ async fn print_transactions(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if no_follow {
         end = end.min(reader.fetch_head_position().await?);
     }
-    let mut writer =
-        RowWriter::new(OutputStream::open_standard_output()?, format, TRANSACTION_COLUMNS)?;
+    let (output, progress) = (OutputStream::open_standard_output()?, ProgressBar::hidden());
+    let mut writer = RowWriter::new(&output, format, TRANSACTION_COLUMNS)?;
     let (mut tail, count) = (start.open_tail(&reader), count.unwrap_or(u64::MAX));
-    write_transactions(&mut tail, end, count, &mut writer, &ProgressBar::hidden(), || Ok(()))
-        .await?;
+    tokio::select! {
+        outcome = write_transactions(&mut tail, end, count, &mut writer, &progress, || Ok(())) => outcome?,
+        error = output.wait_until_closed() => return Err(error.into()),
+    }
     Ok(ExitCode::SUCCESS)
 }
 

@@ -164,6 +164,19 @@ async fn commands_and_http_carry_the_date() {
         let answer = bank.post_json("transactions", &transfer, code).await;
         assert!(answer.to_string().contains(expected), "{answer}");
     }
+    for invalid_date in [json!(null), json!("2149-01-01")] {
+        let rows = [json!(DATES[1]), invalid_date].map(|date| {
+            let mut transfer = build_transfer("unsent", 10, 20, 1);
+            transfer["transaction_id_date"] = date;
+            transfer
+        });
+        let answer = bank.post_json("batches", &json!({"transactions": rows}), 400).await;
+        assert_eq!(answer["index"], 1);
+        std::fs::write(&input, format!("{}\n{}\n", rows[0], rows[1])).unwrap();
+        let message = run_as_bank(&cluster, &format!("submit {input}"), 1).await;
+        assert!(message.starts_with("line 2: ") && message.contains("nothing was"), "{message}");
+    }
+    run_as_bank(&cluster, &format!("lookup unsent --id-date {}", DATES[1]), 1).await;
     let path = format!("transactions/{long_id}?transaction_id_date={}", DATES[1]);
     let query = json!({"transaction_ids": [long_id], "transaction_id_date": DATES[1]});
     for row in [

@@ -2,20 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::process::ExitCode;
 
 use anyhow::Context;
-use indicatif::ProgressBar;
 use lanecast_client::{ClientError, Reader};
 use lanecast_ledger::{AccountId, Currency, Leg, OPEN_COUNT_MAX, Operation};
-use lanecast_postings::{InvalidPosting, Posting};
+use lanecast_postings::Posting;
 use tokio::sync::mpsc;
 
-use super::{COLUMNS, QUEUED_ROW_COUNT_MAX};
+use super::QUEUED_ROW_COUNT_MAX;
+use super::cluster_check::invalidate_row;
 use crate::commands::account_cache::AccountCache;
 use crate::commands::output_stream::write_stderr_line;
 use crate::commands::posting_input::{InputRow, RowReceiver};
-use crate::commands::row_output::{AnswerPrinter, RowFormat};
 
 pub struct CurrencyCheck {
     reader: Reader,
@@ -55,37 +53,9 @@ impl CurrencyCheck {
         CurrencyCheck { reader, decimal_places, retries_timeouts, accounts, openings }
     }
 
-    /// Prints the rows that the check refuses. If there is one, returns the command's exit code.
-    pub async fn report_rows(
-        &mut self,
-        mut rows: RowReceiver<Posting>,
-        format: RowFormat,
-        progress: &ProgressBar,
-    ) -> anyhow::Result<Option<ExitCode>> {
-        let (mut items, mut printer) = (Vec::new(), None);
-        while rows.recv_many(&mut items, QUEUED_ROW_COUNT_MAX).await > 0 {
-            let mut inputs: Vec<_> = items.drain(..).collect::<Result<_, _>>()?;
-            self.check_rows(&mut inputs).await?;
-            for InputRow { row, .. } in inputs {
-                let Err(error) = row.content else { continue };
-                let printer = match &mut printer {
-                    Some(printer) => printer,
-                    None => printer.insert(AnswerPrinter::new(format, COLUMNS)?),
-                };
-                progress.suspend(|| printer.print_invalid_row(row.line_number, &error))?;
-            }
-        }
-        self.openings.clear();
-        progress.reset();
-        let Some(mut printer) = printer else { return Ok(None) };
-        progress.finish_and_clear();
-        printer.writer.flush()?;
-        write_stderr_line(&format!("{}; nothing was submitted", printer.format_summary("errors")));
-        Ok(Some(ExitCode::FAILURE))
-    }
-
     /// Returns `rows`, of which those that the check refuses are invalid.
     pub fn spawn_filter(mut self, mut rows: RowReceiver<Posting>) -> RowReceiver<Posting> {
+        self.openings.clear();
         let (sender, receiver) = mpsc::channel(QUEUED_ROW_COUNT_MAX);
         tokio::spawn(async move {
             let mut items = Vec::new();
@@ -104,7 +74,7 @@ impl CurrencyCheck {
         receiver
     }
 
-    async fn check_rows(&mut self, inputs: &mut [InputRow<Posting>]) -> anyhow::Result<()> {
+    pub async fn check_rows(&mut self, inputs: &mut [InputRow<Posting>]) -> anyhow::Result<()> {
         let operations = Vec::from_iter(inputs.iter().map(decode_operation));
         let mut pairs = Vec::from_iter(operations.iter().flatten().flat_map(list_amount_accounts));
         self.accounts.limit_size();
@@ -115,8 +85,7 @@ impl CurrencyCheck {
         }
         for (input, operation) in inputs.iter_mut().zip(operations) {
             if let Some(message) = operation.and_then(|operation| self.find_mismatch(&operation)) {
-                let id = input.row.content.as_ref().ok().map(|posting| posting.id.clone());
-                input.row.content = Err(InvalidPosting { id, field: None, message });
+                invalidate_row(input, message);
             }
         }
         Ok(())

@@ -9,6 +9,7 @@ use indicatif::ProgressBar;
 use lanecast_postings::{
     IdConflictFinder, InvalidPosting, Posting, QuotedId, ReadOptions, Row, RowReader, SortedRun,
 };
+use lanecast_protocol::BusinessDate;
 
 use super::COLUMNS;
 use crate::commands::posting_input::{Input, StableFile, print_notices};
@@ -20,11 +21,25 @@ const SORT_ERROR: &str = "cannot sort the IDs in a temporary file; set TMPDIR to
 const UNIT_NOTE: &str =
     "note: if the amounts are in major units, pass --decimal-places, for example with 2 for cents";
 
+/// Which forms the IDs of the valid rows have.
+#[derive(Clone, Copy, Default)]
+pub struct IdForms {
+    has_dated: bool,
+    has_undated: bool,
+}
+
+impl IdForms {
+    pub fn is_mixed(self) -> bool {
+        self.has_dated && self.has_undated
+    }
+}
+
 pub struct FileCheck {
     file: StableFile,
     options: ReadOptions,
     progress: ProgressBar,
     has_invalid_row: bool,
+    pub id_forms: IdForms,
     /// See [`IdConflictFinder::find_conflicts`].
     conflicts: BTreeMap<u64, u64>,
 }
@@ -38,10 +53,10 @@ impl FileCheck {
     ) -> anyhow::Result<FileCheck> {
         let mut reader =
             RowReader::open_postings(progress.wrap_read(file.clone()), options.clone())?;
-        let (has_invalid_row, runs) = scan_rows(&mut reader, 1)?;
+        let (has_invalid_row, id_forms, runs) = scan_rows(&mut reader, 1)?;
         progress.reset();
         let conflicts = IdConflictFinder::find_conflicts(runs).context(SORT_ERROR)?;
-        Ok(FileCheck { file, options, progress, has_invalid_row, conflicts })
+        Ok(FileCheck { file, options, progress, has_invalid_row, id_forms, conflicts })
     }
 
     /// Like `scan_file`. A stream is first copied to an unnamed temporary file.
@@ -101,22 +116,28 @@ impl FileCheck {
     }
 }
 
-/// Returns whether a row of `reader` is invalid, and the hashes of the valid ones.
+/// Returns whether a row of `reader` is invalid, and the ID forms and hashes of the valid ones.
 fn scan_rows(
     reader: &mut RowReader<impl Read, Posting>,
     reader_count: usize,
-) -> anyhow::Result<(bool, Vec<SortedRun>)> {
+) -> anyhow::Result<(bool, IdForms, Vec<SortedRun>)> {
     let (mut has_invalid_row, mut finder) = (false, IdConflictFinder::new(reader_count));
+    let mut id_forms = IdForms::default();
     while let Some(row) = reader.read_row()? {
         match row.content {
-            Ok(posting) => finder.add_posting(row.line_number, &posting).context(SORT_ERROR)?,
+            Ok(posting) => {
+                let is_dated = BusinessDate::split_id(&posting.id).0.is_some();
+                id_forms.has_dated |= is_dated;
+                id_forms.has_undated |= !is_dated;
+                finder.add_posting(row.line_number, &posting).context(SORT_ERROR)?;
+            }
             Err(_) => has_invalid_row = true,
         }
     }
-    Ok((has_invalid_row, finder.into_runs()))
+    Ok((has_invalid_row, id_forms, finder.into_runs()))
 }
 
-/// Reads parts of `file` in parallel. Returns true only if [`FileCheck`] would find it valid.
+/// Reads parts of `file` in parallel. Returns true only if [`FileCheck`] would find it valid, with IDs of one form.
 ///
 /// It also returns false if the parts cannot be read separately. A part that ends inside a quoted
 /// cell fails, so if none fails, each has started with a row. A later part of UTF-16 is not valid.
@@ -131,16 +152,20 @@ pub fn is_valid_in_parts(file: &StableFile, options: &ReadOptions, progress: &Pr
             Vec::from_iter(parts.map(|part| first.open_part(progress.wrap_read(part))));
         readers.push(first);
         let scan_part = |mut reader| {
-            let (has_invalid_row, runs) = scan_rows(&mut reader, part_count).ok()?;
-            (!has_invalid_row && !reader.has_second_header()).then_some(runs)
+            let (has_invalid_row, id_forms, runs) = scan_rows(&mut reader, part_count).ok()?;
+            (!has_invalid_row && !reader.has_second_header()).then_some((id_forms, runs))
         };
         let runs: Option<Vec<_>> = thread::scope(|scope| {
             let spawn_scan = |reader| scope.spawn(move || scan_part(reader));
             let scans = Vec::from_iter(readers.into_iter().map(spawn_scan));
             scans.into_iter().map(|scan| scan.join().expect("a scan does not panic")).collect()
         });
-        let runs = runs.context("a part is invalid")?.into_iter().flatten().collect();
-        anyhow::Ok(IdConflictFinder::find_conflicts(runs)?.is_empty())
+        let (forms, runs): (Vec<_>, Vec<_>) =
+            runs.context("a part is invalid")?.into_iter().unzip();
+        let has_dated = forms.iter().any(|forms| forms.has_dated);
+        let is_mixed = has_dated && forms.iter().any(|forms| forms.has_undated);
+        let runs = runs.into_iter().flatten().collect();
+        anyhow::Ok(!is_mixed && IdConflictFinder::find_conflicts(runs)?.is_empty())
     };
     let is_valid = crate::memory::run_without_retention(check_parts).unwrap_or(false);
     progress.reset();

@@ -1,5 +1,6 @@
 //! `lanecast submit`: submits the rows of a file together, and prints their outcomes in input order.
 
+mod cluster_check;
 mod cluster_order;
 mod currency_check;
 mod file_check;
@@ -15,10 +16,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use lanecast_client::{Reader, open_pipeline};
+use lanecast_client::{Reader, open_pipeline, read_wall_clock};
 use lanecast_postings::{MajorUnits, ReadOptions, RowReader};
 use lanecast_protocol::ClientId;
 
+use self::cluster_check::{check_id_policy, report_rows};
 use self::currency_check::CurrencyCheck;
 use self::file_check::{FileCheck, is_valid_in_parts};
 pub use self::pacs008_ids::resolve_payment_ids;
@@ -139,6 +141,7 @@ async fn submit_input(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let decimal_separator = arguments.decimal_separator;
     let read_options = ReadOptions {
         ignores_unknown_fields: arguments.ignore_unknown_fields,
+        now: read_wall_clock(),
         major_units: (arguments.decimal_places)
             .map(|decimal_places| MajorUnits { decimal_places, decimal_separator }),
         ..arguments.input.build_options(credentials.get_identity().client_id)
@@ -149,6 +152,7 @@ async fn submit_input(arguments: Arguments) -> anyhow::Result<ExitCode> {
         check.print_report(format)?;
         return Ok(if check.is_valid() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
     }
+    let mut has_mixed_ids = false;
     if let Some(file) = input.regular_file.clone().filter(|_| !arguments.no_precheck)
         && !is_valid_in_parts(&file, &read_options, &progress)
     {
@@ -158,6 +162,7 @@ async fn submit_input(arguments: Arguments) -> anyhow::Result<ExitCode> {
             check.print_report(format)?;
             return Ok(ExitCode::FAILURE);
         }
+        has_mixed_ids = check.id_forms.is_mixed();
     }
     let options = arguments.client.build_options();
     let deadline = options.deadline;
@@ -168,6 +173,14 @@ async fn submit_input(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let spawn_parser = |input: Input| {
         input.spawn_parser(RowReader::open_postings, read_options.clone(), QUEUED_ROW_COUNT_MAX)
     };
+    if let Some(first_pass) = input.open_first_pass().filter(|_| has_mixed_ids) {
+        let mut reader = Reader::new(config.clone(), &credentials, options.clone())?;
+        let check_rows = async |rows: &mut _| check_id_policy(&mut reader, rows).await;
+        let report = report_rows(spawn_parser(first_pass), check_rows, format, &progress).await;
+        if let Some(exit_code) = report.context("nothing was submitted")? {
+            return Ok(exit_code);
+        }
+    }
     let rows = match arguments.decimal_places.filter(|_| !arguments.trust_decimal_places) {
         None => spawn_parser(input),
         Some(decimal_places) => {
@@ -175,7 +188,9 @@ async fn submit_input(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let retries_timeouts = !is_regular_file && arguments.client.timeout.is_none();
             let mut check = CurrencyCheck::new(reader, decimal_places, retries_timeouts);
             if let Some(first_pass) = input.open_first_pass().filter(|_| !arguments.no_precheck) {
-                let report = check.report_rows(spawn_parser(first_pass), format, &progress).await;
+                let check_rows = async |rows: &mut _| check.check_rows(rows).await;
+                let report =
+                    report_rows(spawn_parser(first_pass), check_rows, format, &progress).await;
                 if let Some(exit_code) = report.context("nothing was submitted")? {
                     return Ok(exit_code);
                 }
