@@ -19,7 +19,7 @@ The library's lookups do not search other dates. A bank that reuses IDs each day
 
 ## Cost
 
-One local cluster on 3 shared CPUs, three alternating runs. The new command is a development build, and the old one was built separately, so the ratios are approximate.
+One local cluster on 3 shared CPUs, three alternating runs. The new command is a development build and the old one a release build, so the ratios are upper bounds.
 
 | `lanecast cancel` of unused IDs | Before | After |
 |---|--:|--:|

@@ -16,5 +16,5 @@ timeout. It is 400 ms for timeouts of a few seconds, because a gateway refuses a
 A post can also wait for other rows: `post_exchange` for the other leg's reservation, and any post for a barrier. Those reservations are therefore sent only after the earlier rows. Applying that to every reservation was rejected
 without a run: it would serialize a file that lists each account's holds in turn. Only the operator's barriers post, so only its plain reservations wait.
 
-Without a rate limit, 30,000 pairs took 0.52 to 0.75 s, and 200,000 transfers 0.64 to 0.80 s. Before, they took 0.32 to 0.45 s and 0.48 to 0.76 s. These are three alternating runs on 3 shared CPUs, and the new command is a development build, which
-the old one need not be. Where an acknowledgement takes longer than the interval, a file with open holds is sent row by row.
+Without a rate limit, 30,000 pairs took 0.52 to 0.75 s, and 200,000 transfers 0.64 to 0.80 s. Before, they took 0.32 to 0.45 s and 0.48 to 0.76 s. These are three alternating runs on 3 shared CPUs, and the new command is a development build,
+the old one a release build. Where an acknowledgement takes longer than the interval, a file with open holds is sent row by row.

@@ -34,8 +34,8 @@ pub struct SimilarIdSearch<'a> {
     pub other_clients: &'a [ClientId],
     /// By the index of an ID, the other IDs that its payment may have.
     pub aliases: &'a [&'a [Vec<u8>]],
-    /// No further request starts after this time.
-    pub deadline: Option<Instant>,
+    /// No further request starts this long after the first one for an unused ID.
+    pub duration: Option<Duration>,
 }
 
 impl SimilarIdSearch<'_> {
@@ -46,7 +46,7 @@ impl SimilarIdSearch<'_> {
         includes_claims: true,
         other_clients: &[],
         aliases: &[],
-        deadline: None,
+        duration: None,
     };
 
     /// Returns what is searched again after the cancellations. A transfer claims its references and then
@@ -233,11 +233,13 @@ impl Reader {
         // Rule version 1 rejects a cancellation as malformed.
         let cancelled =
             [Rejection::Cancelled, Rejection::MalformedOperation].map(|result| Some(result.into()));
-        let indexes = (0..ids.len()).filter(|&index| match checked.statuses[index] {
-            IdStatus::Final { result, .. } => search.includes_claims && cancelled.contains(&result),
-            status => matches!(status, IdStatus::NotSeen { .. }),
+        let cancelled_indexes = (0..ids.len()).filter(|&index| {
+            matches!(checked.statuses[index], IdStatus::Final { result, .. }
+                if search.includes_claims && cancelled.contains(&result))
         });
-        let mut indexes = Vec::from_iter(indexes).into_iter();
+        let mut indexes =
+            Vec::from_iter(cancelled_indexes.chain(checked.list_unused_indexes())).into_iter();
+        let mut start_time = None;
         loop {
             let mut candidates = Vec::new();
             while candidates.len() < LOOKUP_ID_COUNT_MAX / 2
@@ -245,6 +247,7 @@ impl Reader {
             {
                 let id = ids[index].as_ref();
                 if matches!(checked.statuses[index], IdStatus::NotSeen { .. }) {
+                    start_time.get_or_insert_with(Instant::now);
                     let similar_ids = search.list_ids(index, id, today).into_iter();
                     candidates.extend(similar_ids.map(|id| Candidate {
                         index,
@@ -257,7 +260,9 @@ impl Reader {
                 }
             }
             let has_answers = self.check_candidates(None, candidates, checked).await?;
-            let is_late = search.deadline.is_some_and(|deadline| Instant::now() >= deadline);
+            let is_late = start_time
+                .zip(search.duration)
+                .is_some_and(|(start, limit)| start.elapsed() >= limit);
             // Each further request would wait for a deadline too.
             if indexes.len() == 0 || is_late || !has_answers {
                 indexes.for_each(|index| checked.statuses[index] = IdStatus::Unavailable);

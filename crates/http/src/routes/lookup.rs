@@ -146,8 +146,8 @@ async fn cancel_ids(
     ids: &[Vec<u8>],
     memory: Permit,
 ) -> Result<(Vec<IdStatus>, Permit), ApiError> {
-    let deadline = Some(Instant::now() + SIMILAR_ID_SEARCH_DURATION);
-    let search = SimilarIdSearch { deadline, ..SimilarIdSearch::BEFORE_CANCELLATION };
+    let duration = Some(SIMILAR_ID_SEARCH_DURATION);
+    let search = SimilarIdSearch { duration, ..SimilarIdSearch::BEFORE_CANCELLATION };
     let checked = check_ids(caller, ids, &search).await?;
     let indexes = checked.list_open_indexes();
     if indexes.is_empty() {
@@ -174,14 +174,17 @@ async fn check_ids(
     ids: &[Vec<u8>],
     search: &SimilarIdSearch<'_>,
 ) -> Result<CheckedIds, ApiError> {
-    let readers = &caller.get_backend().lookup_readers;
-    let lookup = async { readers.lease_reader().await?.look_up_similar_ids(ids, search).await };
-    let checked = match tokio::time::timeout(FIRST_ANSWER_TIMEOUT, lookup).await {
-        Err(_) | Ok(Err(ClientError::DeadlineExceeded { .. })) => {
-            CheckedIds::from(vec![IdStatus::Unavailable; ids.len()])
+    let backend = caller.get_backend();
+    let mut checked = CheckedIds::from(vec![IdStatus::Unavailable; ids.len()]);
+    // The search has no timeout of its own: under a low rate limit, every repetition would exceed it.
+    if let Ok(reader) =
+        tokio::time::timeout(CALL_TIMEOUT, backend.lookup_readers.lease_reader()).await
+    {
+        match reader?.look_up_similar_ids(ids, search).await {
+            Err(ClientError::DeadlineExceeded { .. }) => {}
+            result => checked = result?,
         }
-        Ok(checked) => checked?,
-    };
+    }
     checked.check_similar_ids().map_err(|(index, cause)| build_id_error(index, cause))?;
     Ok(checked)
 }
