@@ -40,7 +40,7 @@ pub enum BackfillRequest {
 /// An index of applied positions, such as the ledger's statements. No method waits for I/O.
 pub trait HistoryIndex {
     /// Gives the position of the next batch, once or twice at the replica's start, after each
-    /// peer's snapshot and in a new epoch.
+    /// peer's snapshot, in a new epoch, and when an unconfirmed copy returns to an earlier state.
     fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>);
 
     /// Returns whether the index reads what follows the operation in a payload. If not, an apply-only

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{MemberStatus, ProcessStatus, ReplicaStatus, RoleStatus, Round};
+use crate::{MemberStatus, ProcessStatus, ReplicaStatus, RoleStatus, Round, TransferStatus};
 
 /// A member within this distance of the head can commit without a noticeable catch-up.
 const MEMBER_LAG_MAX: Duration = Duration::from_millis(300);
@@ -96,7 +96,13 @@ fn check_member_readiness(member: &MemberStatus, round_duration: Duration) -> Re
 fn check_replica(replica: &ReplicaStatus, round_duration: Duration) -> Result<(), String> {
     let lag = compute_round_lag(replica.applied.round, replica.head_round, round_duration);
     let block_count = replica.snapshots.missing_result_block_count;
-    if replica.snapshots.transfer.is_some() {
+    let is_waiting = replica.snapshots.transfer == Some(TransferStatus::WaitingForOffer);
+    if is_waiting && replica.snapshots.is_withholding_results && lag <= REPLICA_LAG_MAX {
+        Err("the replica is an unconfirmed copy, and has found no log, archive or confirmed \
+             snapshot from which to compute its own state; start the other replicas, or remove \
+             the lost ones"
+            .to_owned())
+    } else if replica.snapshots.transfer.is_some() {
         Err("the replica is fetching a snapshot or replaying the archive".to_owned())
     } else if lag > REPLICA_LAG_MAX {
         Err(format!("the replica is {lag:.1?} behind the head"))

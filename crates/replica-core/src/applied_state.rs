@@ -44,6 +44,8 @@ pub(crate) struct AppliedState<S> {
     rule_version: RuleVersion,
     /// The version at position 0.
     pub initial_rule_version: RuleVersion,
+    /// The state machine's snapshot at position 0.
+    initial_state: Vec<u8>,
     /// What this replica receives of the order.
     pub columns: LaneColumns,
     /// Has the transactions of the lanes that `columns` take whole, and stays empty if there are none.
@@ -69,6 +71,8 @@ impl<S: StateMachine> AppliedState<S> {
         let rule_version = config.cluster_id.get_initial_rule_version(state_machine.get_name());
         check_rule_version(&state_machine, rule_version).map_err(io::Error::other)?;
         state_machine.set_rule_version(rule_version);
+        let mut initial_state = Vec::new();
+        state_machine.write_snapshot(&mut initial_state)?;
         let mut snapshot_samples =
             SampleLog::with_limits(config.get_snapshot_round_count(), STORED_SAMPLE_COUNT_MAX);
         stored_samples.into_iter().for_each(|sample| snapshot_samples.push_sample(sample));
@@ -79,6 +83,7 @@ impl<S: StateMachine> AppliedState<S> {
             chain: OrderChain::default(),
             rule_version,
             initial_rule_version: rule_version,
+            initial_state,
             columns,
             last_batch: Batch::default(),
             last_unjoined: None,
@@ -162,9 +167,9 @@ impl<S: StateMachine> AppliedState<S> {
         Ok(())
     }
 
-    /// Returns to position 0. `initial_state` is a snapshot of the state machine there.
-    pub fn restore_initial_state(&mut self, mut initial_state: &[u8]) -> io::Result<()> {
-        self.state_machine.restore_snapshot(&mut initial_state)?;
+    /// Returns to position 0.
+    pub fn restore_initial_state(&mut self) -> io::Result<()> {
+        self.state_machine.restore_snapshot(&mut &self.initial_state[..])?;
         (self.position, self.chain) = Default::default();
         self.rule_version = self.initial_rule_version;
         self.state_machine.set_rule_version(self.rule_version);

@@ -11,6 +11,7 @@ mod apply;
 mod archive_replay;
 mod base_snapshot;
 mod confirmation;
+mod copy_replacement;
 mod cursor_copy;
 mod epoch_check;
 mod fan_out;
@@ -52,6 +53,7 @@ use crate::stream::{
 use crate::tails::TailSet;
 use base_snapshot::BaseSnapshot;
 use confirmation::ResultPublisher;
+use copy_replacement::CopyReplacement;
 use cursor_copy::CursorCopy;
 use epoch_check::EpochCheck;
 use index_service::IndexService;
@@ -83,7 +85,7 @@ pub trait ReplicaHost {
     }
 
     /// Observes that a snapshot has replaced the state. The next batch is at `position`, and
-    /// in a later pass.
+    /// in a later pass. A replica that has served nothing of its state may return to an earlier one.
     fn record_restore(&mut self, _position: Position) {}
 
     /// May send `outbox` in the middle of a pass, so that forwarded entries do not wait for apply.
@@ -132,6 +134,7 @@ pub struct Replica<S> {
     result_repair: ResultRepair,
     index_service: IndexService,
     base_snapshot: BaseSnapshot,
+    copy_replacement: CopyReplacement,
     cursor_copy: CursorCopy,
     timers: timers::TimerState,
     /// Whether the last entries that were applied together were small.
@@ -195,6 +198,7 @@ impl<S: StateMachine> Replica<S> {
         let forwarder_id = first_stream_id.wrapping_add(FORWARDER_STREAM_ID_OFFSET);
         let mut replica = Replica {
             result_repair: ResultRepair::default(),
+            copy_replacement: CopyReplacement::new(first_stream_id),
             cursor_copy: CursorCopy::default(),
             timers: Default::default(),
             index_service: IndexService::new(first_stream_id),

@@ -222,8 +222,11 @@ impl ResultLog {
 
     /// Records that the written block at `block_index` cannot be read.
     pub fn record_damage(&mut self, block_index: u64) {
-        tracing::error!(block_index, "a block of the result log is damaged");
-        self.record_missing_blocks(block_index..block_index + 1);
+        // A read on another thread may have preceded the return to an earlier state.
+        if block_index < self.block_count {
+            tracing::error!(block_index, "a block of the result log is damaged");
+            self.record_missing_blocks(block_index..block_index + 1);
+        }
     }
 
     /// Requires `blocks` not to be empty.

@@ -56,6 +56,14 @@ impl Standing {
         self.origin.map_or(node, |origin| origin.node)
     }
 
+    /// Returns whether the replica's snapshot at `position` is of a confirmed state. While the order is idle, a
+    /// copy has the position of the confirmed state that it has replaced.
+    pub(crate) fn is_snapshot_confirmed(&self, position: Position) -> bool {
+        position < self.confirmed_position
+            || (position == self.confirmed_position
+                && self.origin.is_none_or(|origin| position < origin.position))
+    }
+
     /// Returns what holds for a replica that starts at `position`, and computes the later ones again. Without
     /// a `stored` standing, its snapshot counts as confirmed.
     pub(crate) fn resume_at(

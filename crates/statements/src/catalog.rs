@@ -50,7 +50,7 @@ struct CatalogState {
     open_position: Position,
     /// The end of the open segment's file, while the last attempt to extend it has failed.
     unstored_start: Option<Position>,
-    /// From the position of the replica's start to the end of the segments that it has kept then.
+    /// From the position of the replica's start, or of its return to an earlier state, to the end of the segments that it has kept then.
     loaded_range: Range<Position>,
     confirmation: Confirmation,
     stored_confirmation: Option<Confirmation>,
@@ -245,6 +245,9 @@ impl Catalog {
 
     pub fn set_open_position(&self, position: Position) {
         let mut state = self.lock_state();
+        if position < state.open_position {
+            state.loaded_range = position..state.get_stored_end().max(position);
+        }
         (state.open_position, state.unstored_start) = (position, None);
         self.publish_gap_status(&state);
     }

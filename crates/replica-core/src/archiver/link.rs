@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lanecast_archive::{ArchiveError, ArchiveRequest, ArchivedBatch, BlockContents, Segment};
-use lanecast_protocol::{ClusterConfig, Position};
+use lanecast_protocol::{ClusterConfig, OrderPoint, Position};
 
 use crate::stream::StreamCursor;
 
@@ -24,6 +24,8 @@ pub(crate) struct ArchiveLink {
     pub is_verification_needed: bool,
     /// Whether any reply has reported the head, or that the archive is empty.
     pub is_head_known: bool,
+    /// Whether the last reply has.
+    pub is_head_readable: bool,
     /// The number of replies that told the head or failed to.
     pub head_reply_count: u64,
     /// The latest failure since the last success.
@@ -53,6 +55,12 @@ impl ArchiveLink {
     /// Returns the cursor at the end of `verified_head`.
     pub fn build_verified_cursor(&self, lane_count: usize) -> StreamCursor {
         self.verified_head.as_deref().map_or_else(|| StreamCursor::new(lane_count), Into::into)
+    }
+
+    /// Returns the end of `verified_head`, if a replay from `start` would advance.
+    pub fn find_replay_end(&self, start: OrderPoint) -> Option<OrderPoint> {
+        let end = self.verified_head.as_ref().map(|head| head.contents.end.order_point);
+        end.filter(|end| end.round > start.round && end.position >= start.position)
     }
 
     pub fn is_head_verified(&self) -> bool {

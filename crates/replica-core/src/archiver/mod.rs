@@ -296,7 +296,9 @@ impl Archiver {
         self.is_head_request_pending = false;
         self.link.head_reply_count += 1;
         self.next_head_request = now + self.schedule.segment_interval;
-        let head = match result.and_then(|head| self.check_head(head.as_deref()).map(|()| head)) {
+        let result = result.and_then(|head| self.check_head(head.as_deref()).map(|()| head));
+        self.link.is_head_readable = result.is_ok();
+        let head = match result {
             Ok(head) => head,
             Err(error) => return self.handle_failure(now, &error, outbox),
         };

@@ -1,5 +1,5 @@
 //! Applies the archive while the lanes no longer have the entries that the replica needs next, and
-//! no peer has a snapshot for it.
+//! no peer has a confirmed snapshot for it.
 //!
 //! The search for a peer's snapshot continues meanwhile, and a snapshot ends the replay. The applied
 //! stream stays where the replay began, and is replaced at the end of the archive.
@@ -37,11 +37,9 @@ impl<S: StateMachine> Replica<S> {
     pub(super) fn poll_replay_start(&mut self, now: Timestamp) -> bool {
         let Some(archiver) = &mut self.archiver else { return false };
         archiver.link.is_verification_needed |= self.snapshots.fetcher.is_archive_needed();
-        let (start, head) = (self.stream.get_order_point(), archiver.link.verified_head.as_ref());
+        let start = self.stream.get_order_point();
         if archiver.replay.is_none()
-            && let Some(end) = head.map(|head| head.contents.end.order_point)
-            && end.round > start.round
-            && end.position >= start.position
+            && archiver.link.find_replay_end(start).is_some()
             && self.snapshots.fetcher.is_archive_needed()
         {
             tracing::info!(position = %start.position, "replaying the archive");

@@ -105,6 +105,8 @@ impl<S: StateMachine> Replica<S> {
                     && check.requester.stream_id == feed.stream_id
                 {
                     check.handle_feed(&feed);
+                } else if feed.stream_id == self.copy_replacement.stream_id {
+                    self.copy_replacement.handle_feed(&feed);
                 } else if let Some(archiver) = &mut self.archiver {
                     archiver.handle_feed(now, source.node, &feed, outbox);
                 }

@@ -16,7 +16,8 @@ use crate::sample_log::find_sample_round;
 use crate::snapshot::backfill::Backfill;
 use crate::snapshot::catalog::Catalog;
 use crate::snapshot::donor::Donor;
-use crate::snapshot::fetcher::{DownloadedSnapshot, Fetcher};
+use crate::snapshot::fetcher::{DownloadedSnapshot, Fetcher, ReplaySource};
+use crate::snapshot::format::is_valid_manifest;
 use crate::snapshot::producer::Producer;
 use crate::snapshot::store::StateFiles;
 use crate::snapshot::{
@@ -196,12 +197,18 @@ impl<S: StateMachine> Replica<S> {
         host: &mut impl ReplicaHost,
         outbox: &mut Outbox,
     ) -> io::Result<Result<(), String>> {
+        if let Err(reason) = self.poll_copy_replacement(now, host, outbox)? {
+            return Ok(Err(reason));
+        }
         let lag = self.measure_lag();
-        let is_trimmed =
-            self.get_replay().is_some() || !self.stream.list_trimmed_lanes(now).is_empty();
+        let source = match self.get_replay() {
+            Some(replay) if replay.failure.is_none() => ReplaySource::Archive,
+            None if self.stream.list_trimmed_lanes(now).is_empty() => ReplaySource::Lanes,
+            _ => ReplaySource::None,
+        };
         let Snapshots { producer, fetcher, donor, backfill, tasks, .. } = &mut self.snapshots;
         producer.poll_snapshot(now, lag.applied.round, &mut self.state, tasks, outbox);
-        fetcher.poll_search(now, &lag, is_trimmed, tasks, outbox);
+        fetcher.poll_search(now, &lag, source, tasks, outbox);
         donor.poll_reads(now, tasks);
         backfill.poll_blocks(
             now,
@@ -286,11 +293,13 @@ impl<S: StateMachine> Replica<S> {
                     producer.catalog.renew_lease(now, selected.round);
                     self.comparator.samples.find_sample(selected.position)
                 });
-                let manifests = if has_offers {
+                let mut manifests = if has_offers {
                     producer.catalog.list_offered_manifests(now)
                 } else {
                     Vec::new()
                 };
+                // `confirmed_position` does not cover the snapshots of a state that is being replaced.
+                manifests.retain(|manifest| self.list_replay_starts().any(|kept| kept == manifest));
                 let origin = self.comparator.standing.origin;
                 let ancestor_samples = if is_donor {
                     self.list_ancestor_samples(applied_position)
@@ -313,15 +322,19 @@ impl<S: StateMachine> Replica<S> {
                 };
                 send_to_peer(peer, SnapshotMessage::Offer(offer), outbox);
             }
-            SnapshotMessage::Offer(offer) => match &mut self.epoch_check {
-                Some(check) => check.handle_offer(
-                    peer,
-                    &offer,
-                    self.state.build_sample(),
-                    backfill.peers.len(),
-                ),
-                None => fetcher.handle_offer(now, peer, offer),
-            },
+            SnapshotMessage::Offer(mut offer) => {
+                offer.manifests.retain(|manifest| {
+                    is_valid_manifest(manifest, self.config.lanes.len())
+                        && manifest.state_machine == name
+                });
+                if let Some(check) = &mut self.epoch_check {
+                    let own_sample = self.state.build_sample();
+                    check.handle_offer(peer, &offer, own_sample, backfill.peers.len());
+                } else {
+                    self.copy_replacement.handle_offer(now, peer, &offer);
+                    fetcher.handle_offer(now, peer, offer);
+                }
+            }
             SnapshotMessage::ChunkRequest { round, indexes } if is_donor => {
                 if let Some(manifest) = producer.catalog.renew_lease(now, round) {
                     donor.queue_chunks(peer, manifest, &indexes);
@@ -426,6 +439,14 @@ impl<S: StateMachine> Replica<S> {
             check_rule_version(&self.state.state_machine, downloaded.manifest.rule_version)
         {
             return Ok(Err(error.to_string()));
+        }
+        if self.is_unconfirmed_copy()
+            && downloaded.manifest.get_round() <= self.get_applied_order_point().round
+        {
+            match self.revert_copy(now, host, outbox)? {
+                Ok(true) => {}
+                outcome => return Ok(outcome.map(drop)),
+            }
         }
         let confirmed_history @ (_, block_count) = self.find_confirmed_history(&downloaded)?;
         let DownloadedSnapshot { manifest, file, origin, .. } = downloaded;

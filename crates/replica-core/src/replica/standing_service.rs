@@ -49,7 +49,8 @@ impl<S: StateMachine> Replica<S> {
         }
     }
 
-    /// Stores the standing of the state that a restart would continue from, if it has changed.
+    /// Stores the standing of the state that a restart would continue from, if it has changed, and pins the newest
+    /// confirmed snapshot.
     pub(super) fn poll_standing(&mut self) {
         let catalog = &mut self.snapshots.producer.catalog;
         let latest = catalog.get_latest().map(|manifest| manifest.order_point).unwrap_or_default();
@@ -61,12 +62,26 @@ impl<S: StateMachine> Replica<S> {
             catalog.remove_snapshots(|manifest| {
                 manifest.get_round() < round && manifest.order_point.position > confirmed_position
             });
+            let standing = &mut self.comparator.standing;
+            if standing.origin.is_none() && latest.round == round {
+                // The donors that have confirmed the snapshot may fail before they confirm a later state.
+                standing.confirmed_position = standing.confirmed_position.max(latest.position);
+            }
         }
+        self.snapshots.producer.catalog.confirmed_round =
+            self.find_confirmed_snapshot().map(SnapshotManifest::get_round);
         let standing = &self.comparator.standing;
         self.store_standing(Standing {
             confirmed_position: standing.confirmed_position.min(latest.position),
             ..standing.clone()
         });
+    }
+
+    /// Returns the newest confirmed snapshot. Requires that no installed snapshot is pending.
+    pub(super) fn find_confirmed_snapshot(&self) -> Option<&SnapshotManifest> {
+        let standing = &self.comparator.standing;
+        (self.snapshots.producer.catalog.iter_manifests())
+            .rfind(|manifest| standing.is_snapshot_confirmed(manifest.order_point.position))
     }
 
     pub(super) fn store_standing(&mut self, standing: Standing) {

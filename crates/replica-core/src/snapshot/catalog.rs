@@ -26,7 +26,6 @@ const OFFER_DURATION: Duration = Duration::from_secs(1);
 /// What [`Catalog::restore_previous`] needs once the store has moved to its thread.
 #[derive(Default)]
 pub(crate) struct Fallback {
-    initial_state: Vec<u8>,
     state_files: BTreeMap<Round, Box<dyn DiskFile>>,
 }
 
@@ -39,6 +38,8 @@ pub(crate) struct Catalog {
     pub partial_round: Option<Round>,
     /// The base and its candidate, which do not expire.
     pub pinned_rounds: [Option<Round>; 2],
+    /// The newest confirmed snapshot, which does not expire either. A peer that restores it is no copy.
+    pub confirmed_round: Option<Round>,
 }
 
 impl Catalog {
@@ -53,9 +54,6 @@ impl Catalog {
         let partial_round = state_rounds.into_iter().rfind(|round| !rounds.contains(round));
         let mut catalog = Catalog { partial_round, ..Catalog::default() };
         let mut fallback = Fallback::default();
-        if !rounds.is_empty() {
-            state.state_machine.write_snapshot(&mut fallback.initial_state)?;
-        }
         for &round in rounds.iter().rev() {
             let snapshot = store.read_manifest(round);
             if let Ok(StoredSnapshot { manifest, .. }) = &snapshot {
@@ -95,7 +93,7 @@ impl Catalog {
             }
         }
         if catalog.snapshots.is_empty() && !rounds.is_empty() {
-            state.restore_initial_state(&fallback.initial_state)?;
+            state.restore_initial_state()?;
         }
         state.result_log.truncate_file(state.result_log.get_block_count())?;
         Ok((catalog, fallback))
@@ -111,7 +109,7 @@ impl Catalog {
         loop {
             self.snapshots.pop();
             let Some((snapshot, _)) = self.snapshots.last() else {
-                state.restore_initial_state(&fallback.initial_state)?;
+                state.restore_initial_state()?;
                 break;
             };
             let round = snapshot.manifest.get_round();
@@ -126,6 +124,11 @@ impl Catalog {
 
     pub fn iter_manifests(&self) -> impl DoubleEndedIterator<Item = &SnapshotManifest> {
         self.snapshots.iter().map(|(snapshot, _)| &snapshot.manifest)
+    }
+
+    pub fn find_snapshot(&self, round: Round) -> Option<&StoredSnapshot> {
+        let mut snapshots = self.snapshots.iter().map(|(snapshot, _)| snapshot);
+        snapshots.find(|snapshot| snapshot.manifest.get_round() == round)
     }
 
     /// Returns the snapshots to offer to a peer.
@@ -174,7 +177,8 @@ impl Catalog {
             RETAINED_COUNT_MIN + usize::from(now < self.offered_until) * OFFERED_COUNT_EXTRA;
         let old_count = self.snapshots.len().saturating_sub(kept_count);
         let is_pinned = |snapshot: &StoredSnapshot| {
-            self.pinned_rounds.contains(&Some(snapshot.manifest.get_round()))
+            let round = Some(snapshot.manifest.get_round());
+            self.pinned_rounds.contains(&round) || self.confirmed_round == round
         };
         (self.snapshots)
             .extract_if(..old_count, |(snapshot, lease_end)| {
@@ -187,7 +191,7 @@ impl Catalog {
             let unpinned = old.iter().enumerate().filter(|(_, (snapshot, _))| !is_pinned(snapshot));
             let dropped =
                 unpinned.max_by_key(|&(index, &(_, lease_end))| (is_idle(lease_end), index));
-            self.snapshots.remove(dropped.expect("at most two are pinned").0);
+            self.snapshots.remove(dropped.expect("at most three are pinned").0);
         }
     }
 }

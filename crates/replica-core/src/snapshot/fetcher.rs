@@ -4,6 +4,9 @@
 //! - from the choice of a snapshot until it is at the head, the replica holds the lanes' logs;
 //! - if the log after a restored snapshot is gone nonetheless, the next one is a fresh one;
 //! - after a restore, only a lag that has doubled leads to another one by cost.
+//!
+//! A replica that restores an unconfirmed snapshot is a *copy*, and cannot confirm its donor. It therefore restores
+//! one only if the lanes have trimmed its log, no peer has a confirmed one, and no archive can be replayed.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -18,8 +21,7 @@ use lanecast_protocol::{
 use lanecast_storage::disk::DiskFile;
 
 use super::download::Download;
-use super::format::is_valid_manifest;
-use super::offers::Offers;
+use super::offers::{Offers, Trust};
 use super::{DiskTask, Lag, send_to_peer};
 use crate::sample_log::find_sample_round;
 
@@ -33,6 +35,10 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 const FRESH_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a snapshot waits for a second replica to confirm its hashes.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// After a snapshot has not been confirmed, the donors' `has_confirming_peer` is ignored for this long.
+const CONFIRMATION_BACKOFF: Duration = Duration::from_secs(4);
+/// How long the archive's replay may fail, or not start, before the replica becomes a copy.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// While a download gets no chunk for this long, replay continues beside it. The download is
 /// abandoned if no peer offers its snapshot either.
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -52,6 +58,15 @@ pub(crate) struct DownloadedSnapshot {
     pub ancestor_samples: BTreeMap<Position, StateSample>,
 }
 
+/// What a replica can apply next, besides a snapshot.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReplaySource {
+    Lanes,
+    /// The lanes have trimmed the log, and the last read of the archive has not failed.
+    Archive,
+    None,
+}
+
 /// A request for a fresh snapshot at or after `round`.
 struct FreshRequest {
     round: Round,
@@ -66,15 +81,34 @@ struct Search {
     next_request: Timestamp,
     fresh: Option<FreshRequest>,
     download: Option<Download>,
-    /// That of `download`.
+    /// That of `download`, until two independent states have had its hashes.
     origin: Option<StateOrigin>,
+    /// What `download` or `fresh` had to satisfy.
+    trust: Trust,
+    /// Whether `download` replaces a copy, and so may precede the replica's position.
+    is_replacement: bool,
     /// Those of `download`. They remain when the offers expire.
     ancestor_samples: BTreeMap<Position, StateSample>,
-    /// Whether the peers' timeout has expired, and none of them has a snapshot or is taking one.
+    /// Whether the peers' timeout has expired, and none of them has a confirmed snapshot or is taking one.
     has_no_donor: bool,
 }
 
 impl Search {
+    fn new(now: Timestamp, offers: Offers) -> Search {
+        Search {
+            started_at: now,
+            offers,
+            next_request: now,
+            fresh: None,
+            download: None,
+            origin: None,
+            trust: Trust::Confirmed,
+            is_replacement: false,
+            ancestor_samples: BTreeMap::new(),
+            has_no_donor: false,
+        }
+    }
+
     /// Replay continues while the offers arrive. It must not end the search by taking the lag just below
     /// `replay_bytes_min`, or replicas that fell behind together would split into two distant groups.
     fn is_choosing(&self, now: Timestamp, lag: &Lag) -> bool {
@@ -124,6 +158,10 @@ pub(crate) struct Fetcher {
     /// The least lag since the last restore, until the replica is at the head.
     restored_lag: Option<Duration>,
     hold_until: Timestamp,
+    /// Until this time, only a snapshot that is confirmed already is selected in place of a replay.
+    confirmation_backoff_end: Timestamp,
+    /// From this time on, a replica with a trimmed log may become a copy.
+    copy_time: Timestamp,
     /// The snapshots that could not be restored, or that peers have contradicted.
     rejected: Vec<SnapshotManifest>,
 }
@@ -146,6 +184,8 @@ impl Fetcher {
             is_trimmed: false,
             restored_lag: None,
             hold_until: Timestamp(0),
+            confirmation_backoff_end: Timestamp(0),
+            copy_time: Timestamp(0),
             rejected: Vec::new(),
         }
     }
@@ -174,13 +214,13 @@ impl Fetcher {
         self.search.as_ref().is_some_and(|search| {
             let is_fresh_due = search.fresh.as_ref().is_some_and(|fresh| {
                 fresh.attempt_count == 1
-                    && search.offers.list_current_peers().contains(&fresh.donor)
+                    && search.offers.list_current_peers(search.trust).contains(&fresh.donor)
             });
             is_fresh_due || search.is_downloading(now)
         })
     }
 
-    /// Returns whether the lanes lack the log that the replica needs, and its peers a snapshot.
+    /// Returns whether the lanes lack the log that the replica needs, and its peers a confirmed snapshot.
     pub fn is_archive_needed(&self) -> bool {
         self.is_trimmed && self.search.as_ref().is_some_and(|search| search.has_no_donor)
     }
@@ -188,8 +228,36 @@ impl Fetcher {
     /// Ends a download that replay has overtaken.
     pub fn handle_applied_round(&mut self, round: Round) {
         if self.get_selected().is_some_and(|manifest| manifest.get_round() <= round) {
-            self.search = None;
+            self.search.take_if(|search| !search.is_replacement);
         }
+    }
+
+    /// Downloads `manifest`, which `offers` confirm, to replace a copy. Requires that no snapshot is selected.
+    pub fn start_replacement(
+        &mut self,
+        now: Timestamp,
+        offers: Offers,
+        (donor, manifest): (NodeId, SnapshotManifest),
+        tasks: &mut Vec<DiskTask>,
+    ) {
+        let mut search = Search { is_replacement: true, ..Search::new(now, offers) };
+        self.start_download(now, &mut search, (donor, manifest), tasks);
+        self.search = Some(search);
+    }
+
+    /// Ends the download of `start_replacement`, since the copy has been confirmed.
+    pub fn cancel_replacement(&mut self) {
+        self.search.take_if(|search| search.is_replacement);
+    }
+
+    /// Lets a replica that has returned to an earlier state of its own choose as it does after a start.
+    pub fn restart_search(&mut self) {
+        (self.search, self.restored_lag, self.next_search) = (None, None, Timestamp(0));
+    }
+
+    /// Returns whether `manifest` has failed its restore, or peers have contradicted it.
+    pub fn is_rejected(&self, manifest: &SnapshotManifest) -> bool {
+        self.rejected.contains(manifest)
     }
 
     /// Returns whether the lanes should keep their logs for this replica.
@@ -197,22 +265,10 @@ impl Fetcher {
         now < self.hold_until
     }
 
-    pub fn handle_offer(&mut self, now: Timestamp, peer: NodeId, mut offer: SnapshotOffer) {
-        let Some(search) = &mut self.search else { return };
-        offer.manifests.retain(|manifest| {
-            is_valid_manifest(manifest, self.config.lanes.len())
-                && manifest.state_machine == self.state_machine
-        });
-        if !self.is_trimmed {
-            // A replay can confirm the donor's results, which a copy of its unconfirmed state cannot.
-            offer.manifests.retain(|manifest| {
-                offer.has_confirming_peer
-                    || manifest.order_point.position <= offer.confirmed_position
-            });
-            offer.is_current &= offer.has_confirming_peer;
-            offer.is_near_head &= offer.has_confirming_peer;
+    pub fn handle_offer(&mut self, now: Timestamp, peer: NodeId, offer: SnapshotOffer) {
+        if let Some(search) = &mut self.search {
+            search.offers.record_offer(now, peer, offer);
         }
-        search.offers.record_offer(now, peer, offer);
     }
 
     pub fn handle_chunk(
@@ -256,19 +312,28 @@ impl Fetcher {
         &mut self,
         now: Timestamp,
         lag: &Lag,
-        is_trimmed: bool,
+        source: ReplaySource,
         tasks: &mut Vec<DiskTask>,
         outbox: &mut Outbox,
     ) {
-        self.is_trimmed = is_trimmed;
+        self.is_trimmed = source != ReplaySource::Lanes;
+        let has_independent_donor = self.search.as_ref().is_some_and(|search| {
+            search.trust != Trust::Any && (search.download.is_some() || search.fresh.is_some())
+        });
+        if (source != ReplaySource::None || has_independent_donor)
+            && self.config.retention.get_archive_url().is_some()
+        {
+            self.copy_time = now + ARCHIVE_TIMEOUT;
+        }
         self.track_replay(now, lag);
         let is_far_behind = !lag.is_current()
             && lag.estimate_replay() >= self.replay_bytes_min as f64
             && self.restored_lag.is_none_or(|least| lag.get_duration() > 2 * least);
-        let is_needed = is_trimmed || is_far_behind;
+        let is_needed = self.is_trimmed || is_far_behind;
         let mut search = match self.search.take() {
             Some(search)
                 if is_needed
+                    || search.is_replacement
                     || search.is_choosing(now, lag)
                     || search.is_downloading(now)
                     || search.is_waiting_for_disk() =>
@@ -290,21 +355,26 @@ impl Fetcher {
         }
     }
 
-    /// Returns the downloaded snapshot and ends the search, once it is complete and not contradicted.
+    /// Returns the downloaded snapshot and ends the search, once it is complete, not contradicted, and confirmed
+    /// if it has to be.
     pub fn take_snapshot(&mut self, now: Timestamp) -> Option<DownloadedSnapshot> {
-        let Search { offers, download, origin, .. } = self.search.as_ref()?;
+        let Search { offers, download, origin, trust, .. } = self.search.as_ref()?;
         let download = download.as_ref()?;
         let file = download.get_complete_file().filter(|_| {
             download.has_expected_content() && !self.rejected.contains(&download.manifest)
         })?;
         let (agreeing_count, differing_count) = offers.count_votes(&download.manifest);
-        let is_unopposed = differing_count == 0
+        let is_copy_due = *trust == Trust::Any
+            && self.is_trimmed
             && (offers.peers.len() == 1 || now >= download.started_at + CONFIRMATION_TIMEOUT);
-        if !is_unopposed && agreeing_count <= differing_count.max(1) {
+        let is_accepted = match differing_count {
+            0 => origin.is_none() || is_copy_due,
+            _ => agreeing_count > differing_count,
+        };
+        if !is_accepted {
             return None;
         }
-        let origin = origin.filter(|_| agreeing_count < 2);
-        let Search { download, ancestor_samples, .. } = self.search.take()?;
+        let Search { download, origin, ancestor_samples, .. } = self.search.take()?;
         Some(DownloadedSnapshot { manifest: download?.manifest, file, origin, ancestor_samples })
     }
 
@@ -343,18 +413,29 @@ impl Fetcher {
     }
 
     fn start_search(&mut self, now: Timestamp) -> Search {
-        let offers = Offers::new(&self.config, &self.node, self.search_count);
+        Search::new(now, self.create_offers())
+    }
+
+    /// Selects the peers of the next search.
+    pub fn create_offers(&mut self) -> Offers {
         self.search_count += 1;
-        Search {
-            started_at: now,
-            offers,
-            next_request: now,
-            fresh: None,
-            download: None,
-            origin: None,
-            ancestor_samples: BTreeMap::new(),
-            has_no_donor: false,
-        }
+        Offers::new(&self.config, &self.node, self.search_count - 1)
+    }
+
+    fn start_download(
+        &mut self,
+        now: Timestamp,
+        search: &mut Search,
+        (donor, manifest): (NodeId, SnapshotManifest),
+        tasks: &mut Vec<DiskTask>,
+    ) {
+        let SnapshotManifest { order_point, state_bytes, .. } = manifest;
+        tracing::info!(%donor, position = %order_point.position, state_bytes, "downloading a snapshot");
+        search.origin = (!search.offers.is_confirmed(&manifest))
+            .then(|| search.offers.find_origin(donor, order_point.position));
+        search.download = Some(Download::new(now, manifest, donor, tasks));
+        (search.fresh, search.next_request) = (None, now);
+        self.hold_until = now + HOLD_TIMEOUT;
     }
 
     fn request_offers(&self, now: Timestamp, lag: &Lag, search: &mut Search, outbox: &mut Outbox) {
@@ -380,12 +461,15 @@ impl Fetcher {
         let donors = search.offers.list_donors(&download.manifest);
         let (agreeing_count, differing_count) = search.offers.count_votes(&download.manifest);
         let is_complete = download.get_complete_file().is_some();
-        let is_contradicted = differing_count >= agreeing_count.max(1)
-            && now >= download.started_at + CONFIRMATION_TIMEOUT;
-        if is_contradicted {
+        search.origin.take_if(|_| search.offers.is_confirmed(&download.manifest));
+        let is_overdue = now >= download.started_at + CONFIRMATION_TIMEOUT;
+        let may_copy = search.trust == Trust::Any && self.is_trimmed;
+        if is_overdue && differing_count >= agreeing_count.max(1) {
             self.reject_snapshot(download.manifest.clone(), "other replicas have other hashes");
         } else if is_complete && !download.has_expected_content() {
             self.reject_snapshot(download.manifest.clone(), "its content checksum is wrong");
+        } else if is_overdue && search.origin.is_some() && !may_copy {
+            self.confirmation_backoff_end = now + CONFIRMATION_BACKOFF;
         } else if is_complete
             || !donors.is_empty()
             || now < download.fetcher.get_progress_time() + STALL_TIMEOUT
@@ -408,17 +492,18 @@ impl Fetcher {
         if !has_all_offers && now < search.started_at + OFFER_TIMEOUT {
             return true;
         }
-        let choice = self.choose_method(lag, search);
+        let is_backing_off = now < self.confirmation_backoff_end;
+        search.trust = if is_backing_off { Trust::Confirmed } else { Trust::Confirmable };
+        let mut choice = self.choose_method(lag, search);
         search.has_no_donor = matches!(choice, CatchUpMethod::None)
             || search.fresh.as_ref().is_some_and(|fresh| fresh.attempt_count > 1);
+        if matches!(choice, CatchUpMethod::None) && self.is_trimmed && now >= self.copy_time {
+            search.trust = Trust::Any;
+            choice = self.choose_method(lag, search);
+        }
         match choice {
             CatchUpMethod::Download(donor, manifest) => {
-                let SnapshotManifest { order_point, state_bytes, .. } = *manifest;
-                tracing::info!(%donor, position = %order_point.position, state_bytes, "downloading a snapshot");
-                search.origin = Some(search.offers.find_origin(donor, order_point.position));
-                search.download = Some(Download::new(now, *manifest, donor, tasks));
-                (search.fresh, search.next_request) = (None, now);
-                self.hold_until = now + HOLD_TIMEOUT;
+                self.start_download(now, search, (donor, *manifest), tasks);
             }
             CatchUpMethod::Fresh => self.request_fresh_snapshot(now, lag, search),
             CatchUpMethod::None if now < search.started_at + SEARCH_TIMEOUT => {}
@@ -435,8 +520,8 @@ impl Fetcher {
         let offers = &search.offers;
         let state_bytes =
             offers.iter_manifests().map(|(_, manifest)| manifest.state_bytes).max().unwrap_or(0);
-        let can_request = !offers.list_fresh_donors().is_empty();
-        let is_donor_current = !offers.list_current_peers().is_empty();
+        let can_request = !offers.list_fresh_donors(search.trust).is_empty();
+        let is_donor_current = !offers.list_current_peers(search.trust).is_empty();
         let fresh_cost =
             can_request.then(|| lag.estimate_fresh_snapshot(state_bytes, is_donor_current));
         let is_fresh = |manifest: &SnapshotManifest| {
@@ -447,7 +532,7 @@ impl Fetcher {
             .as_ref()
             .is_some_and(|fresh| fresh.attempt_count > 1 && lag.head.round < fresh.round);
         let needs_fresh = can_request && self.is_trimmed && self.restored_lag.is_some();
-        let candidates = offers.iter_manifests().filter(|&(_, manifest)| {
+        let candidates = offers.iter_trusted_manifests(search.trust).filter(|&(_, manifest)| {
             manifest.get_round() > lag.applied.round
                 && !self.rejected.contains(manifest)
                 && (!needs_fresh || is_fresh(manifest))
@@ -477,7 +562,7 @@ impl Fetcher {
 
     /// Asks the nearest current peer, and the next one if that takes too long.
     fn request_fresh_snapshot(&mut self, now: Timestamp, lag: &Lag, search: &mut Search) {
-        let donors = search.offers.list_fresh_donors();
+        let donors = search.offers.list_fresh_donors(search.trust);
         let (round, attempt_count) = match &search.fresh {
             Some(fresh) if now < fresh.deadline && donors.contains(&fresh.donor) => return,
             Some(fresh) => (fresh.round, fresh.attempt_count),

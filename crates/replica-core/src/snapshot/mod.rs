@@ -11,7 +11,7 @@ mod download;
 pub(crate) mod fetcher;
 pub(crate) mod format;
 mod import;
-mod offers;
+pub(crate) mod offers;
 pub(crate) mod producer;
 pub(crate) mod read_back;
 pub(crate) mod result_scrub;

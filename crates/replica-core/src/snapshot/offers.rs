@@ -12,14 +12,30 @@ use lanecast_protocol::{
 const REGION_PEER_COUNT_MAX: usize = 4;
 const OFFER_LIFETIME: Duration = Duration::from_millis(1500);
 
-pub(super) struct Peer {
+/// Which snapshots a replica may select.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Trust {
+    /// Those whose hashes two independent states have had.
+    Confirmed,
+    /// Also those of a donor that has a running peer, which is about to confirm them.
+    Confirmable,
+    Any,
+}
+
+impl Trust {
+    fn accepts_unconfirmed(self, offer: &SnapshotOffer) -> bool {
+        self == Trust::Any || (self == Trust::Confirmable && offer.has_confirming_peer)
+    }
+}
+
+pub(crate) struct Peer {
     pub node: NodeId,
     pub is_remote: bool,
     pub offer: Option<SnapshotOffer>,
     expires_at: Timestamp,
 }
 
-pub(super) struct Offers {
+pub(crate) struct Offers {
     /// Nearest first.
     pub peers: Vec<Peer>,
 }
@@ -64,6 +80,21 @@ impl Offers {
             .flat_map(|(peer, offer)| offer.manifests.iter().map(move |manifest| (peer, manifest)))
     }
 
+    pub fn iter_trusted_manifests(
+        &self,
+        trust: Trust,
+    ) -> impl Iterator<Item = (&Peer, &SnapshotManifest)> {
+        self.iter_manifests().filter(move |(peer, manifest)| {
+            peer.offer.as_ref().is_some_and(|offer| trust.accepts_unconfirmed(offer))
+                || self.is_confirmed(manifest)
+        })
+    }
+
+    /// Returns whether two independent states have had the hashes of `manifest`.
+    pub fn is_confirmed(&self, manifest: &SnapshotManifest) -> bool {
+        self.count_votes(manifest).0 >= 2
+    }
+
     /// Returns the peers that offer `manifest`.
     pub fn list_donors(&self, manifest: &SnapshotManifest) -> Vec<NodeId> {
         self.iter_manifests()
@@ -73,12 +104,12 @@ impl Offers {
     }
 
     /// Returns the peers that can take a fresh snapshot: the current ones, or else those near the head.
-    pub fn list_fresh_donors(&self) -> Vec<NodeId> {
-        let mut donors = self.list_current_peers();
+    pub fn list_fresh_donors(&self, trust: Trust) -> Vec<NodeId> {
+        let mut donors = self.list_current_peers(trust);
         if donors.is_empty() {
             donors.extend(
                 self.iter_offers()
-                    .filter(|(_, offer)| offer.is_near_head)
+                    .filter(|(_, offer)| offer.is_near_head && trust.accepts_unconfirmed(offer))
                     .map(|(peer, _)| peer.node),
             );
         }
@@ -86,9 +117,9 @@ impl Offers {
     }
 
     /// Returns the peers that can take a fresh snapshot at once.
-    pub fn list_current_peers(&self) -> Vec<NodeId> {
+    pub fn list_current_peers(&self, trust: Trust) -> Vec<NodeId> {
         self.iter_offers()
-            .filter(|(_, offer)| offer.is_current)
+            .filter(|(_, offer)| offer.is_current && trust.accepts_unconfirmed(offer))
             .map(|(peer, _)| peer.node)
             .collect()
     }

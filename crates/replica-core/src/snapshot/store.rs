@@ -111,6 +111,15 @@ fn build_path(directory: &Path, round: Round, extension: &str) -> PathBuf {
     directory.join(format!("{:020}.{extension}", round.0))
 }
 
+/// Returns the rounds of the files with `extension`, ascending.
+fn list_files(disk: &dyn Disk, directory: &Path, extension: &str) -> io::Result<Vec<Round>> {
+    let parse_name =
+        |name: &String| name.strip_suffix(extension)?.strip_suffix('.')?.parse().ok().map(Round);
+    let mut rounds = Vec::from_iter(disk.list_directory(directory)?.iter().filter_map(parse_name));
+    rounds.sort();
+    Ok(rounds)
+}
+
 /// Opens the state files for a replay, on another thread than that of the store.
 pub(crate) struct StateFiles {
     disk: Arc<dyn Disk>,
@@ -118,9 +127,25 @@ pub(crate) struct StateFiles {
 }
 
 impl StateFiles {
+    pub fn open_file(&self, round: Round) -> io::Result<Box<dyn DiskFile>> {
+        self.disk.open_file(&build_path(&self.directory, round, STATE), OpenMode::Read)
+    }
+
     pub fn open_reader(&self, manifest: &SnapshotManifest) -> io::Result<Box<dyn Read + Send>> {
-        let path = build_path(&self.directory, manifest.get_round(), STATE);
-        Ok(Box::new(StateReader::new(self.disk.open_file(&path, OpenMode::Read)?, manifest)))
+        Ok(Box::new(StateReader::new(self.open_file(manifest.get_round())?, manifest)))
+    }
+
+    /// Durably deletes the snapshots after `last`, newest first. Their state files remain for [`DiskTask::Retain`].
+    /// Requires that no task writes a snapshot.
+    pub fn remove_manifests_after(&self, last: Round) -> io::Result<()> {
+        let rounds = list_files(&*self.disk, &self.directory, MANIFEST)?;
+        for round in rounds.into_iter().rev().take_while(|&round| round > last) {
+            match self.disk.remove_file(&build_path(&self.directory, round, MANIFEST)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                result => result?,
+            }
+        }
+        self.disk.sync_directory(&self.directory)
     }
 }
 
@@ -270,13 +295,7 @@ impl SnapshotStore {
     }
 
     fn list_files(&self, extension: &str) -> io::Result<Vec<Round>> {
-        let parse_name = |name: &String| {
-            name.strip_suffix(extension)?.strip_suffix('.')?.parse().ok().map(Round)
-        };
-        let names = self.disk.list_directory(&self.directory)?;
-        let mut rounds: Vec<Round> = names.iter().filter_map(parse_name).collect();
-        rounds.sort();
-        Ok(rounds)
+        list_files(&*self.disk, &self.directory, extension)
     }
 
     fn run_write(

@@ -34,6 +34,7 @@ pub const LARGE_QUERY: &[u8] = b"large";
 pub const LARGE_ANSWER_BYTES: usize = 256 << 10;
 /// Advances `CPU_TIME` by 10 ms.
 pub const SLOW_QUERY: &[u8] = b"slow";
+const REPLACEMENT_STREAM_ID_OFFSET: u64 = 1 << 59;
 const ONE_WAY_DELAYS_MS: [u64; 3] = [0, 15, 40];
 
 thread_local! {
@@ -246,6 +247,8 @@ pub struct Cluster {
     /// If set, new entries have this time plus that of their round.
     pub base_time_ms: Option<u64>,
     pub is_replica_paused: bool,
+    /// Whether the sources deny a copy the log from which it would compute its own state.
+    pub is_history_trimmed: bool,
     pub responses: BTreeMap<SessionId, Vec<Response>>,
     /// The sessions that answer no ping.
     pub unread_sessions: Vec<SessionId>,
@@ -344,6 +347,7 @@ impl Cluster {
             is_idle: false,
             base_time_ms: None,
             is_replica_paused: false,
+            is_history_trimmed: false,
             responses: BTreeMap::new(),
             unread_sessions: Vec::new(),
             closed_sessions: Vec::new(),
@@ -416,6 +420,7 @@ impl Cluster {
 
     /// Tells a replica that has restored no peer's snapshot that every source has trimmed lane 0.
     pub fn report_trimmed_log(&mut self) {
+        self.is_history_trimmed = true;
         self.report_trim_to_stream(0);
     }
 
@@ -596,6 +601,14 @@ impl Cluster {
             .collect();
         for (_, delivery) in due {
             match delivery {
+                Delivery::ToSource(
+                    _,
+                    NodeMessage::Lane(LaneMessage::FeedRequest { stream_id, .. }),
+                ) if self.is_history_trimmed
+                    && stream_id == (self.start_ms << 16) + REPLACEMENT_STREAM_ID_OFFSET =>
+                {
+                    self.report_trim_to_stream(REPLACEMENT_STREAM_ID_OFFSET);
+                }
                 Delivery::ToSource(
                     index,
                     NodeMessage::Lane(LaneMessage::FeedRequest { stream_id, cursors }),

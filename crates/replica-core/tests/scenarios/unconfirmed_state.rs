@@ -151,6 +151,27 @@ fn diverged_replica_and_its_copy_do_not_outvote_a_correct_one() {
 }
 
 #[test]
+fn copy_replays_the_log_once_a_source_has_it_and_confirms_only_a_correct_donor() {
+    for is_donor_diverged in [false, true] {
+        let mut replicas = copy_state(is_donor_diverged);
+        replicas.run_rounds(4 * SECOND);
+        assert!(replicas.clusters[1].replica.is_unconfirmed_copy());
+        replicas.clusters[1].is_history_trimmed = false;
+        replicas.run_rounds(6 * SECOND);
+        for _ in 0..2 {
+            assert!(!replicas.clusters[1].replica.is_unconfirmed_copy());
+            assert_eq!([0, 1].map(|index| replicas.is_serving(index)), [!is_donor_diverged; 2]);
+            replicas.clusters[1].restart_replica();
+            replicas.run_rounds(2 * SECOND);
+        }
+        pause_all_except(&mut replicas, &[0, 1, 2]);
+        replicas.run_rounds(5 * SECOND);
+        assert_eq!(replicas.list_halted(), [0][..usize::from(is_donor_diverged)]);
+        assert_eq!(check_results(&mut replicas.clusters[1]), 0);
+    }
+}
+
+#[test]
 fn copy_has_its_own_vote_once_an_independent_replica_has_agreed() {
     let mut replicas = copy_state(false);
     pause_all_except(&mut replicas, &[0, 1, 2]);

@@ -42,6 +42,8 @@ struct AppliedLog<'a> {
     position: &'a mut Position,
     first_unverified_position: &'a mut Option<Position>,
     has_restored: bool,
+    /// Whether the state is a copy that nothing has confirmed, which an earlier state may replace.
+    is_copy: bool,
     is_traced: bool,
 }
 
@@ -64,7 +66,7 @@ impl ReplicaHost for AppliedLog<'_> {
         let is_unverified =
             self.first_unverified_position.is_some_and(|first| *self.position >= first);
         assert!(
-            position >= *self.position || is_unverified,
+            position >= *self.position || is_unverified || self.is_copy,
             "violation of P2: a restore to position={position}"
         );
         (*self.position, self.has_restored) = (position, true);
@@ -138,6 +140,7 @@ impl ReplicaRole {
             position: &mut self.applied_position,
             first_unverified_position: &mut self.first_unverified_position,
             has_restored: false,
+            is_copy: self.replica.is_unconfirmed_copy(),
             is_traced: self.is_traced,
         };
         let mut effects = ReplicaEffects { outbox, host: &mut log };

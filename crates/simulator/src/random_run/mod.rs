@@ -7,6 +7,7 @@ mod injector;
 mod liveness;
 mod moves;
 mod persistent_fault;
+mod replica_pair;
 mod restores;
 mod setup;
 
@@ -64,6 +65,9 @@ pub fn run_seed(seed: u64) -> RunReport {
         0 | 1 => restores::check_restore(&mut cluster, load, &mut random),
         2 => restores::check_second_start(&mut cluster, topology, load, &mut random),
         _ => history::check_emptied_replicas(&mut cluster, load, &mut random),
+    }
+    if seed % 17 < 8 {
+        replica_pair::check_replica_pair(&mut cluster, load, &mut random);
     }
     RunReport {
         digest: cluster.get_digest(),

@@ -65,15 +65,20 @@ fn select_nodes(mut nodes: Vec<NodeId>, hosts: &[Host]) -> Vec<NodeId> {
     nodes
 }
 
-/// Requires a converged cluster without faults, and leaves one.
-pub fn check_persistent_fault(cluster: &mut Cluster, load: Load, random: &mut Random) {
+/// Returns a load beside which probes get results.
+pub fn limit_load(load: Load) -> Load {
     // A conflicting call could take the ID of a probe, which then has no result.
-    cluster.start_load(Load {
+    Load {
         conflict_ratio: 0.0,
         rate: load.rate.min(RATE_MAX),
         memo_bytes_max: load.memo_bytes_max.min(MEMO_BYTES_MAX),
         ..load
-    });
+    }
+}
+
+/// Requires a converged cluster without faults, and leaves one.
+pub fn check_persistent_fault(cluster: &mut Cluster, load: Load, random: &mut Random) {
+    cluster.start_load(limit_load(load));
     cluster.run_for(draw_duration(random, 1, 200));
     let mut faults = Faults::default();
     match random.random_range(0..8) {
@@ -210,7 +215,7 @@ fn wait_for_probes(cluster: &mut Cluster, faults: &Faults, components: &[Vec<Hos
     tracing::info!(?time, "probes complete");
 }
 
-fn submit_probes(cluster: &mut Cluster, bank: ClientHandle) -> Vec<CallId> {
+pub fn submit_probes(cluster: &mut Cluster, bank: ClientHandle) -> Vec<CallId> {
     let mut lanes = cluster.list_lanes();
     lanes.retain(|&lane| cluster.get_bank(lane) == bank);
     if lanes.is_empty() {

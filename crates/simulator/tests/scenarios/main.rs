@@ -11,6 +11,7 @@ mod clocks;
 mod commit_times;
 mod compression;
 mod control;
+mod copies;
 mod corruption;
 mod dated_ids;
 mod disk_proofs;

@@ -1,0 +1,238 @@
+//! Replaces a copy that nothing confirms by a state that is independent of its donor.
+//!
+//! Invariants:
+//! - The copy is dropped only once the way to the head is known: the archive or the lanes' logs continue the
+//!   replica's newest confirmed snapshot, or the logs continue a peer's, which is then on this disk.
+//! - The replica returns to its newest confirmed snapshot, or to position 0, as a restart would without the later
+//!   snapshots. It keeps all history that a base or a report to the lanes has covered.
+//! - The copy's snapshots are gone from the disk before a standing without its origin is stored.
+
+use std::io;
+use std::time::Duration;
+
+use lanecast_protocol::{
+    FeedEntries, NodeId, Outbox, SnapshotMessage, SnapshotOffer, StateMachine, Timestamp,
+};
+use lanecast_topology::FanOutPlan;
+
+use super::{Replica, ReplicaHost};
+use crate::archiver::{EntryRequester, HeadProbe};
+use crate::snapshot::offers::{Offers, Trust};
+use crate::snapshot::send_to_peer;
+use crate::stream::StreamCursor;
+
+/// How long the peers get to confirm a copy at the head. It doubles with each replacement that ends in a copy again.
+const DELAY_MIN: Duration = Duration::from_secs(2);
+const DELAY_MAX: Duration = Duration::from_secs(64);
+const OFFER_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+/// The next search asks other peers, and probes the lanes again.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// Separates the probe's stream ID from the replica's others.
+const STREAM_ID_OFFSET: u64 = 1 << 59;
+
+struct Search {
+    deadline: Timestamp,
+    offers: Offers,
+    next_request: Timestamp,
+    requester: EntryRequester,
+    /// The latest confirmed state, and the probe of the log after it.
+    probe: Option<(StreamCursor, HeadProbe)>,
+}
+
+pub(super) struct CopyReplacement {
+    pub stream_id: u64,
+    delay: Duration,
+    /// The time of the first search, once the copy has reached the head.
+    start_time: Option<Timestamp>,
+    search: Option<Search>,
+}
+
+impl CopyReplacement {
+    pub fn new(first_stream_id: u64) -> CopyReplacement {
+        let stream_id = first_stream_id.wrapping_add(STREAM_ID_OFFSET);
+        CopyReplacement { stream_id, delay: DELAY_MIN, start_time: None, search: None }
+    }
+
+    pub fn handle_offer(&mut self, now: Timestamp, peer: NodeId, offer: &SnapshotOffer) {
+        if let Some(search) = &mut self.search {
+            search.offers.record_offer(now, peer, offer.clone());
+        }
+    }
+
+    pub fn handle_feed(&mut self, feed: &FeedEntries) {
+        if let Some(Search { probe: Some((_, probe)), .. }) = &mut self.search
+            && let Err(cause) = probe.handle_feed(feed)
+        {
+            tracing::warn!(cause, "a confirmed snapshot is not of the lanes' order");
+        }
+    }
+}
+
+impl<S: StateMachine> Replica<S> {
+    /// Returns whether the state is from a peer's snapshot that no independent replica has confirmed.
+    pub fn is_unconfirmed_copy(&self) -> bool {
+        self.comparator.standing.origin.is_some()
+    }
+
+    /// The inner error is the reason to halt, if a failed restore has changed the state.
+    pub(super) fn poll_copy_replacement(
+        &mut self,
+        now: Timestamp,
+        host: &mut impl ReplicaHost,
+        outbox: &mut Outbox,
+    ) -> io::Result<Result<(), String>> {
+        let (is_copy, lag) = (self.is_unconfirmed_copy(), self.measure_lag());
+        let replacement = &mut self.copy_replacement;
+        if !is_copy {
+            (replacement.start_time, replacement.search) = (None, None);
+            if lag.is_current() {
+                replacement.delay = DELAY_MIN;
+            }
+            self.snapshots.fetcher.cancel_replacement();
+            return Ok(Ok(()));
+        }
+        if lag.is_current() {
+            replacement.start_time.get_or_insert(now + replacement.delay);
+        }
+        if replacement.start_time.is_none_or(|time| now < time)
+            || self.snapshots.fetcher.get_selected().is_some()
+            || self.standing_service.pending_install.is_some()
+        {
+            return Ok(Ok(()));
+        }
+        let own_start = (self.find_confirmed_snapshot())
+            .map_or_else(|| StreamCursor::new(self.config.lanes.len()), Into::into);
+        let mut search = self.poll_replacement_offers(now, &own_start, outbox);
+        let peer_start = (search.offers.iter_trusted_manifests(Trust::Confirmed))
+            .filter(|(_, manifest)| {
+                manifest.get_round() > own_start.order_point.round
+                    && !self.snapshots.fetcher.is_rejected(manifest)
+            })
+            .min_by_key(|(_, manifest)| std::cmp::Reverse(manifest.get_round()))
+            .map(|(peer, manifest)| (peer.node, manifest.clone()));
+        let start = peer_start.as_ref().map_or(own_start.clone(), |(_, manifest)| manifest.into());
+        search.probe.take_if(|(probed, _)| probed.order_point != start.order_point);
+        let (_, probe) = search.probe.get_or_insert_with(|| {
+            let probe = HeadProbe::new(now, &start);
+            (start, probe)
+        });
+        probe.poll_requests(now, &mut search.requester, outbox);
+        let has_log = probe.is_confirmed();
+        let has_archive = self.archiver.as_mut().is_some_and(|archiver| {
+            archiver.link.is_verification_needed = true;
+            archiver.link.is_head_readable
+                && archiver.link.find_replay_end(own_start.order_point).is_some()
+        });
+        let catalog = &self.snapshots.producer.catalog;
+        let own_snapshot = (peer_start.as_ref())
+            .and_then(|(_, manifest)| catalog.find_snapshot(manifest.get_round()));
+        match (peer_start, own_snapshot) {
+            (Some((_, manifest)), Some(own))
+                if own.manifest.to_sample() == manifest.to_sample() =>
+            {
+                // The replica has computed its state from a snapshot that has been confirmed since.
+                let standing = &mut self.comparator.standing;
+                standing.origin = None;
+                standing.confirmed_position =
+                    standing.confirmed_position.max(manifest.order_point.position);
+            }
+            (Some(peer_start), None) if has_log => {
+                let snapshots = &mut self.snapshots;
+                let tasks = &mut snapshots.tasks;
+                snapshots.fetcher.start_replacement(now, search.offers, peer_start, tasks);
+            }
+            (peer_start, _)
+                if (has_archive || (has_log && peer_start.is_none()))
+                    && self.snapshots.producer.get_active_round().is_none() =>
+            {
+                return Ok(self.revert_copy(now, host, outbox)?.map(drop));
+            }
+            _ => self.copy_replacement.search = Some(search),
+        }
+        Ok(Ok(()))
+    }
+
+    /// Takes the present search or starts one, and sends its requests.
+    fn poll_replacement_offers(
+        &mut self,
+        now: Timestamp,
+        own_start: &StreamCursor,
+        outbox: &mut Outbox,
+    ) -> Search {
+        let replacement = &mut self.copy_replacement;
+        let search = replacement.search.take().filter(|search| now < search.deadline);
+        let mut search = search.unwrap_or_else(|| {
+            let routes = FanOutPlan::new(&self.config, &self.node.region).build_member_routes();
+            Search {
+                deadline: now + SEARCH_TIMEOUT,
+                offers: self.snapshots.fetcher.create_offers(),
+                next_request: now,
+                requester: EntryRequester::new(replacement.stream_id, routes),
+                probe: None,
+            }
+        });
+        search.offers.remove_expired_offers(now);
+        if now >= search.next_request {
+            search.next_request = now + OFFER_REQUEST_INTERVAL;
+            for peer in &search.offers.peers {
+                let request = SnapshotMessage::OfferRequest {
+                    state_machine: self.state.state_machine.get_name().to_owned(),
+                    selected: None,
+                    requested_round: None,
+                    applied_position: own_start.order_point.position,
+                };
+                send_to_peer(peer.node, request, outbox);
+            }
+        }
+        search
+    }
+
+    /// Replaces the copy by the newest confirmed snapshot, or by the initial state. Returns false if that snapshot
+    /// is unreadable, and drops it. Requires that no snapshot is being written.
+    pub(super) fn revert_copy(
+        &mut self,
+        now: Timestamp,
+        host: &mut impl ReplicaHost,
+        outbox: &mut Outbox,
+    ) -> io::Result<Result<bool, String>> {
+        let (previous, manifest) = (self.state.build_sample(), self.find_confirmed_snapshot());
+        let cursor =
+            manifest.map_or_else(|| StreamCursor::new(self.config.lanes.len()), Into::into);
+        let (round, position) = (cursor.order_point.round, cursor.order_point.position);
+        let catalog = &mut self.snapshots.producer.catalog;
+        let outcome = match catalog.find_snapshot(round) {
+            Some(snapshot) => (self.snapshots.state_files.open_file(round))
+                .and_then(|file| self.state.restore_snapshot(snapshot, &*file)),
+            None => self.state.restore_initial_state(),
+        };
+        if let Err(error) = outcome {
+            if self.state.build_sample() != previous
+                || !catalog.remove_snapshots(|manifest| manifest.get_round() == round)
+            {
+                return Ok(Err(format!("the restore of round={round} has failed: {error}")));
+            }
+            tracing::error!(%round, %error, "dropped a snapshot that cannot be read");
+            return Ok(Ok(false));
+        }
+        tracing::info!(%position, "dropped an unconfirmed copy, to compute the state independently");
+        catalog.remove_snapshots(|manifest| manifest.get_round() > round);
+        self.snapshots.state_files.remove_manifests_after(round)?;
+        self.state.result_log.truncate_file(self.state.result_log.get_block_count())?;
+        host.record_restore(position);
+        if let Some(index) = self.state.state_machine.get_history_index() {
+            index.discard_unconfirmed_positions();
+        }
+        self.record_detached_index(position);
+        self.comparator.replace_state(position, None);
+        self.discard_unreleased_output(outbox);
+        self.open_history_index();
+        self.tails.cursor_table.remove_cursors_from(round);
+        self.continue_from_cursor(now, cursor, outbox);
+        self.snapshots.fetcher.restart_search();
+        self.catch_up_position = None;
+        let replacement = &mut self.copy_replacement;
+        (replacement.start_time, replacement.search) = (None, None);
+        replacement.delay = DELAY_MAX.min(2 * replacement.delay);
+        Ok(Ok(true))
+    }
+}
