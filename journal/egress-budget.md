@@ -13,7 +13,7 @@ Three senders of backlogs had three unrelated limits.
 ## Design
 
 `SendBudget` keeps the rate, and `host/egress.rs` divides it; [the docs](../docs/failover.md#catch-up) have the shares. The new signal is the lateness of the node's health reports, which follow its appends on their
-connection. It measures the queue ahead of an append, wherever that queue is, and has no baseline that could drift.
+connection. It measures the queue ahead of an append, wherever that queue is. I believed that it has no baseline that could drift; [it has](bugs/round-trip-rise-counts-as-queue.md).
 
 | Option | Verdict |
 |---|---|

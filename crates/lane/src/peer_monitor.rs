@@ -372,14 +372,17 @@ impl PeerMonitor {
         self.receiving_lateness
     }
 
-    /// Returns the lateness that this node has at two of its peers.
-    pub fn measure_sending_lateness(&self) -> Duration {
-        let references = self.peers.values().filter(|peer| peer.is_reference(self.get_time()));
-        let reports = references.filter_map(|peer| peer.report.as_ref());
-        select_common_value(
-            reports.map(|report| Duration::from_micros(report.receiver_lateness_us.into())),
-            2,
-        )
+    /// Returns the lateness that this node has at two of its peers, less the `get_path_delay` of each.
+    pub fn measure_sending_lateness(
+        &self,
+        get_path_delay: impl Fn(NodeId) -> Duration,
+    ) -> Duration {
+        let references = self.peers.iter().filter(|(_, peer)| peer.is_reference(self.get_time()));
+        let latenesses = references.filter_map(|(&node, peer)| {
+            let lateness = Duration::from_micros(peer.report.as_ref()?.receiver_lateness_us.into());
+            Some(lateness.saturating_sub(get_path_delay(node)))
+        });
+        select_common_value(latenesses, 2)
     }
 
     /// Returns the lateness of the connections to and from `node` together, or zero if it is silent.

@@ -1,6 +1,8 @@
 //! Divides the node's egress. Appends are never held back, and everything that can wait shares one spare rate:
 //! the backlogs of followers, ID chunks, and then the backlogs of feeds. See `journal/egress-budget.md`.
 
+use std::time::Duration;
+
 use lanecast_merge::is_majority;
 use lanecast_protocol::{Entry, IdChunk, LaneId, LogIndex, MemberId, NodeId, Round, Timestamp};
 
@@ -12,6 +14,9 @@ use crate::consensus::Member;
 use crate::effects::{Consumer, DiskRead, Effects};
 use crate::expiry::find_logged_expiry;
 use crate::peer_monitor::{PeerMonitor, Suspicion, convert_to_us};
+
+/// A rise of the round trip counts as a longer path up to this, and beyond it as a queue that small messages share.
+const PATH_RISE_MAX: Duration = Duration::from_millis(200);
 
 /// Returns whether the lane that `member` leads commits nothing until the follower `node` has its backlog.
 fn is_follower_required(member: &Member, node: NodeId, peers: &PeerMonitor) -> bool {
@@ -39,13 +44,18 @@ fn has_late_backlog(member: &Member, peers: &PeerMonitor) -> bool {
 }
 
 impl LaneHost {
+    fn get_path_rise(&self, node: NodeId) -> Duration {
+        self.get_round_trip_rise(node).min(PATH_RISE_MAX)
+    }
+
     /// Adapts the spare rate, and gives the members that are behind their share of it. Call it once per tick.
     pub(super) fn divide_egress(&mut self, now: Timestamp, ended_round: Round) {
         let (ticks, peers) = (&self.context.ticks, &self.context.peers);
         let lag_count = ended_round.0.saturating_sub(self.context.order.get_end().round.0);
         let is_order_late = self.order_lag.record_lag(now, lag_count, 2 * ticks.get_round_count());
         // A lag of the order becomes the usual one, but this does not. The node is degraded at twice as much.
-        let are_appends_late = peers.measure_sending_lateness() > peers.get_timeout_min() / 2;
+        let lateness = peers.measure_sending_lateness(|node| self.get_path_rise(node) / 2);
+        let are_appends_late = lateness > peers.get_timeout_min() / 2;
         self.feeds.adapt_rate(is_order_late || are_appends_late);
         self.feeds.adapt_link_rate(now, are_appends_late);
 
@@ -66,7 +76,9 @@ impl LaneHost {
         let (context, mut lanes) = (&self.context, LedLanes::default());
         for member in self.iter_members().filter(|member| member.is_leader()) {
             let entries = member.get_log().iter_after(member.get_log().get_commit_index());
-            let duration = context.get_longest_round_trip(member) + 2 * context.last_sync_wait;
+            let round_trips = (member.iter_peers())
+                .map(|node| context.get_round_trip_to(node) + self.get_path_rise(node));
+            let duration = round_trips.max().unwrap_or_default() + 2 * context.last_sync_wait;
             let age = context.config.get_round_duration() * entries.clone().count() as u32;
             lanes.count += 1;
             lanes.uncommitted_bytes +=

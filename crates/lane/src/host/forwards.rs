@@ -205,7 +205,7 @@ impl LaneHost {
 
     /// Returns by how much the round trip of small messages to the region of `node` exceeds its shortest one.
     /// Within this region the result is zero, because a rise there is a wait for a CPU.
-    fn get_round_trip_rise(&self, node: NodeId) -> Duration {
+    pub(super) fn get_round_trip_rise(&self, node: NodeId) -> Duration {
         let region = self.context.get_region_index(node);
         if region == self.context.get_region_index(self.node) {
             return Duration::ZERO;

@@ -97,7 +97,7 @@ impl LaneHost {
             (timers.writes.get_wait(), Disk),
             (timers.lookups.get_wait(), IdIndex),
             (context.peers.get_receiving_lateness(), Receiving),
-            (context.peers.measure_sending_lateness(), Sending),
+            (context.peers.measure_sending_lateness(|_| Duration::ZERO), Sending),
         ];
         let deposed_lanes = self.lanes.iter_mut().map(|lane| lane.take_deposition());
         let was_deposed = deposed_lanes.fold(false, |was_any, was_deposed| was_any | was_deposed);

@@ -105,6 +105,51 @@ fn follower_gets_the_spare_rate_only_while_it_is_on_time() {
     assert!(rates[0] > 100 && rates[1] < 64, "rates={rates:?}");
 }
 
+/// Makes every round trip of `node` 50 ms longer, for small messages too.
+fn lengthen_round_trips(cluster: &mut Cluster, node: NodeId) {
+    let own_hosts =
+        cluster.list_hosts_in_region(&cluster.get_config().find_node(node).unwrap().region.clone());
+    for other in cluster.list_hosts().into_iter().filter(|host| !own_hosts.contains(host)) {
+        for &own in &own_hosts {
+            cluster.set_link_delay(own, other, Duration::from_millis(25));
+            cluster.set_link_delay(other, own, Duration::from_millis(25));
+        }
+    }
+}
+
+#[test]
+fn longer_round_trips_slow_no_backlog() {
+    let topology = Topology { replica_count: 1, ..separate_roles(build_single_lane_topology()) };
+    let mut cluster = Cluster::start(topology, 1);
+    let (member, replica) =
+        (get_members(&cluster)[0], cluster.list_nodes_with_role(Role::Replica)[0]);
+    lengthen_round_trips(&mut cluster, member);
+    create_backlog(&mut cluster, replica, 5 * SECOND);
+    cluster.run_for(30 * SECOND);
+    let sizes = record_messages(&mut cluster, move |envelope| {
+        let feed = envelope.message.as_feed().filter(|_| envelope.source.node == member)?;
+        Some(count_entry_bytes(&feed.entries))
+    });
+    cluster.start_node(replica);
+    assert!(measure_peak_rate(&mut cluster, &sizes) > 100);
+}
+
+#[test]
+fn longer_round_trips_are_no_saturation() {
+    let mut cluster = Cluster::start(Topology::default(), 1);
+    cluster.start_load(Load { rate: 2000.0, ..Load::default() });
+    cluster.run_for(SECOND);
+    for node in get_members(&cluster) {
+        lengthen_round_trips(&mut cluster, node);
+    }
+    let flags = record_messages(&mut cluster, |envelope| match &envelope.message {
+        NodeMessage::Lane(LaneMessage::Health(report)) => Some(report.is_saturated),
+        _ => None,
+    });
+    cluster.run_for(6 * SECOND);
+    assert_eq!(flags.borrow().iter().max(), Some(&false));
+}
+
 /// The delay lasts for long enough to become the usual lag of the order.
 #[test]
 fn node_whose_appends_stay_late_sends_a_replica_its_backlog_at_the_least_rate() {
