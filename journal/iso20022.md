@@ -8,7 +8,7 @@ Banks exchange payments as pacs.008, pacs.002 and camt.053. [The manual](../docs
 |---|---|---|
 | Parser | `quick-xml`, streaming. It expands no entity by itself, and was already a dependency. A wrapper around its input limits each token, which it would otherwise buffer whole. | `roxmltree` holds the file and its tree; the tests use it as a second parser. Types generated from the schemas need one set per version, and the schemas in the repository. |
 | Check before sending | Keep the postings in memory: about 500 bytes each, and at most a million | Two passes, as for CSV: a pipe needs a copy, and the report needs the references anyway |
-| Transaction ID | `UETR`, `TxId`, `InstrId` | `EndToEndId` is the customer's, and often `NOTPROVIDED`. With `MsgId` and an index, a file that is generated again pays twice. |
+| Transaction ID | `UETR`, `TxId`, `InstrId`; later with [claims](pacs008-identity.md) | `EndToEndId` is the customer's, and often `NOTPROVIDED`. With `MsgId` and an index, a file that is generated again pays twice. |
 | Memo | Parties, remittance, `EndToEndId` and the date | Without them, a reused `TxId` with the same amount would be reported as settled and not be paid. Now it is a conflict. |
 | A refused call | `PDNG` | `RJCT` invites a new payment, although an earlier submission of the file may have paid |
 | A repeated ID with equal content | Invalid | CSV accepts it, but here the control sums count both |

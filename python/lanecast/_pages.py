@@ -52,6 +52,7 @@ class StatementPager:
         self._bounds: tuple[int | None, int | None, str | None, str | None] | None
         self._bounds = (start, None if stop is None else stop - 1, since, until)
         self._epoch: int | None = None
+        self._is_interim = False
 
     def start_request(self, head: int) -> Request[StatementPage] | None:
         """Returns `None` after the last page."""
@@ -61,9 +62,13 @@ class StatementPager:
         return Request(call, self._convert_page)
 
     def _convert_page(
-        self, page: tuple[int, int, int, int, list[tuple[Any, ...]], int, int]
+        self, page: tuple[int, int, int, int, list[tuple[Any, ...]], tuple[int, int, bool]]
     ) -> StatementPage:
-        start, stop, opening_balance, closing_balance, rows, last_stop, self._epoch = page
+        start, stop, opening_balance, closing_balance, rows, progress = page
+        last_stop, self._epoch, is_interim = progress
+        self._is_interim |= is_interim
         self._bounds = (stop, last_stop - 1, None, None) if stop < last_stop else None
         entries = [build_entry(*row) for row in rows]
-        return StatementPage(start, stop, opening_balance, closing_balance, entries)
+        return StatementPage(
+            start, stop, opening_balance, closing_balance, entries, self._is_interim
+        )

@@ -340,3 +340,5 @@ class StatementPage:
     opening_balance: int
     closing_balance: int
     entries: list[StatementEntry]
+    is_interim: bool = False
+    """Whether later transactions may yet be before `until`, and change the last balance."""

@@ -400,8 +400,8 @@ impl Connection {
                 .map(|entry| converter.build_tuple(Record::from_statement_entry(entry)));
             let rows = rows.collect::<PyResult<Vec<_>>>()?;
             let (opening, closing) = (page.opening_balance, page.get_closing_balance());
-            (page.start.0, page.end.0, opening, closing, rows, page.statement_end.0, page.epoch.0)
-                .into_py_any(py)
+            let progress = (page.statement_end.0, page.epoch.0, page.is_interim);
+            (page.start.0, page.end.0, opening, closing, rows, progress).into_py_any(py)
         }))
     }
 

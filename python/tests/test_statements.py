@@ -35,6 +35,10 @@ def test_statement_adds_up_after_refusals_and_interest(
     assert (pages[0].opening_balance, balance) == (0, -1_015_050)
     assert [entry.kind for entry in entries[-2:]] == ["limit_changed", "interest"]
 
+    for until, is_interim in (entries[-1].time, False), (datetime.date(2200, 1, 1), True):
+        bounded_pages = bank.iter_statement_pages(accounts.debit, until=until)
+        assert {page.is_interim for page in bounded_pages} == {is_interim}
+
     [page] = bank.iter_statement_pages(accounts.debit, since=entries[-1].time)
     assert (page.opening_balance, page.entries) == (-1_005_000, entries[-1:])
     [page] = bank.iter_statement_pages(accounts.debit, start=last_position, stop=last_position + 1)

@@ -4,7 +4,7 @@ use lanecast_ledger::{
     AccountBalance, AccountId, AccountListQuery, StatementPage, StatementQuery,
     decode_balance_response,
 };
-use lanecast_protocol::{Epoch, ErrorKind, Position};
+use lanecast_protocol::{CommitTime, Epoch, ErrorKind, Position};
 
 use crate::reader::query_link;
 use crate::{ClientError, Reader};
@@ -65,6 +65,39 @@ impl Reader {
     /// bound of the range, and with [`ClientError::Restored`] if `query` continues a statement whose
     /// range a restore has changed.
     pub async fn fetch_statement_page(
+        &mut self,
+        min_position: Position,
+        query: &StatementQuery,
+    ) -> Result<StatementPage, ClientError> {
+        // The order has all positions through `to`.
+        let posted_end = match query.until.filter(|_| query.to.is_none()) {
+            Some(_) => Some(self.fetch_posted_end(min_position, query.account, None).await?),
+            None => None,
+        };
+        let page = self.request_statement_page(min_position, query).await?;
+        // Commit times never decrease, so a posted transaction after the statement makes it final.
+        let is_open =
+            posted_end.is_some_and(|(end, epoch)| epoch != page.epoch || end <= page.statement_end);
+        Ok(StatementPage { is_interim: query.is_interim || is_open, ..page })
+    }
+
+    /// Returns the position after the last posted transaction, of any account, whose commit time is before `until`,
+    /// and the epoch of that position. The client must be allowed to read `account`. Cancel-safe.
+    pub async fn fetch_posted_end(
+        &mut self,
+        min_position: Position,
+        account: AccountId,
+        until: Option<CommitTime>,
+    ) -> Result<(Position, Epoch), ClientError> {
+        let unix_ms =
+            until.map_or(u64::MAX, CommitTime::to_unix_ms).min((1 << CommitTime::BIT_COUNT) - 2);
+        let [since, until] = [unix_ms, unix_ms + 1].map(CommitTime::from_unix_ms);
+        let query = StatementQuery { since, until, limit: 1, ..StatementQuery::new(account) };
+        let page = self.request_statement_page(min_position, &query).await?;
+        Ok((page.start, page.epoch))
+    }
+
+    async fn request_statement_page(
         &mut self,
         min_position: Position,
         query: &StatementQuery,

@@ -63,6 +63,7 @@ fn start_replica_with_history(cluster: &MockCluster, rank: usize, start: u64) ->
                     opening_balance: 0,
                     entries,
                     epoch: Epoch(0),
+                    is_interim: false,
                 };
                 Response::Query { position: end, response: page.encode() }
             }

@@ -296,6 +296,8 @@ pub(crate) struct Statement {
     end_position: Integer64,
     opening_balance: Integer64,
     closing_balance: Integer64,
+    /// Whether later transactions may yet be before `until`, and change the statement's last balance.
+    is_interim: bool,
     /// It may be empty although another page follows.
     entries: Vec<StatementEntry>,
     /// The query string of the next page. Null on the last one.

@@ -7,7 +7,7 @@ use std::io::{self, BufWriter, Seek, Write};
 
 use lanecast_ledger::AccountId;
 use lanecast_postings::QuotedBytes;
-use lanecast_protocol::{CommitTime, Position};
+use lanecast_protocol::{BusinessDate, CommitTime, Position};
 use tempfile::SpooledTempFile;
 
 use crate::xml_output::{XmlWriter, is_reference, is_uetr};
@@ -22,7 +22,10 @@ const SPOOL_BYTES: usize = 8 << 20;
 #[derive(Clone, Copy, Debug)]
 pub struct StatementPeriod {
     pub since: Option<CommitTime>,
-    pub until: Option<CommitTime>,
+    /// The first time that is left out.
+    pub until: CommitTime,
+    /// Whether the last balances may still change.
+    pub is_interim: bool,
 }
 
 /// A change of an account's balance. A debit is negative.
@@ -34,6 +37,7 @@ pub struct BookedEntry<'a> {
     pub amount: i64,
     pub counterparty: Option<AccountId>,
     pub transaction_id: &'a [u8],
+    pub transaction_id_date: Option<BusinessDate>,
 }
 
 struct OpenStatement {
@@ -41,6 +45,8 @@ struct OpenStatement {
     currency: Currency,
     opening_balance: i64,
     first_time: Option<CommitTime>,
+    /// The position of the last `Ntry`, and how many have that position.
+    last_entry: Option<(Position, u32)>,
     entries: XmlWriter<BufWriter<SpooledTempFile>>,
 }
 
@@ -49,16 +55,14 @@ pub struct StatementWriter<W: Write> {
     xml: XmlWriter<W>,
     map: AccountMap,
     header: MessageHeader,
-    period: StatementPeriod,
     statement: Option<OpenStatement>,
     statement_count: u64,
 }
 
 impl<W: Write> StatementWriter<W> {
-    /// Requires that the end of the order is read after `header.creation_time`.
-    pub fn new(output: W, map: AccountMap, header: MessageHeader, period: StatementPeriod) -> Self {
+    pub fn new(output: W, map: AccountMap, header: MessageHeader) -> Self {
         let xml = XmlWriter::new(output);
-        StatementWriter { xml, map, header, period, statement: None, statement_count: 0 }
+        StatementWriter { xml, map, header, statement: None, statement_count: 0 }
     }
 
     pub fn get_map(&self) -> &AccountMap {
@@ -70,8 +74,14 @@ impl<W: Write> StatementWriter<W> {
             io::Error::other(format!("the account map has no row for account {account}"))
         })?;
         let entries = XmlWriter::new(BufWriter::new(SpooledTempFile::new(SPOOL_BYTES)));
-        self.statement =
-            Some(OpenStatement { account, currency, opening_balance, first_time: None, entries });
+        self.statement = Some(OpenStatement {
+            account,
+            currency,
+            opening_balance,
+            first_time: None,
+            last_entry: None,
+            entries,
+        });
         Ok(())
     }
 
@@ -83,32 +93,37 @@ impl<W: Write> StatementWriter<W> {
             return Ok(());
         }
         let time = entry.time.map(|time| time.to_string());
+        let (entry_count, reference) = match statement.last_entry {
+            Some((position, count)) if position == entry.position => {
+                (count + 1, format!("{position}-{}", count + 1))
+            }
+            _ => (1, entry.position.to_string()),
+        };
+        statement.last_entry = Some((entry.position, entry_count));
         statement.entries.write_group("Ntry", |xml| {
             xml.write_signed_amount(entry.amount, statement.currency)?;
             xml.write_text("Sts/Cd", "BOOK")?;
             xml.write_optional("BookgDt/DtTm", time.as_deref())?;
             xml.write_optional("ValDt/Dt", time.as_deref().map(|time| &time[..10]))?;
-            xml.write_text("AcctSvcrRef", &entry.position.to_string())?;
+            xml.write_text("AcctSvcrRef", &reference)?;
             xml.write_group("BkTxCd", |xml| write_transaction_code(xml, &entry))?;
             xml.write_group("NtryDtls/TxDtls", |xml| write_details(xml, &entry, &self.map))
         })?;
         statement.entries.end_line()
     }
 
-    /// `is_final` states that the order has a commit time at or after the period's `until`. Without
-    /// that, a period's closing balance may still change, and is written as an interim one.
-    pub fn finish_statement(&mut self, closing_balance: i64, is_final: bool) -> io::Result<()> {
+    pub fn finish_statement(
+        &mut self,
+        closing_balance: i64,
+        period: StatementPeriod,
+    ) -> io::Result<()> {
         let statement = self.statement.take().expect("a statement is open");
         let (xml, header, currency) = (&mut self.xml, self.header, statement.currency);
-        let (closing_code, end) = match self.period.until {
-            Some(until) if is_final => ("CLBD", until),
-            Some(until) => ("ITBD", until.min(header.creation_time)),
-            None => ("CLBD", header.creation_time),
-        };
-        let start = self.period.since.or(statement.first_time).unwrap_or(end).min(end);
+        let closing_code = if period.is_interim { "ITBD" } else { "CLBD" };
         // The period leaves `until` out, so a day's statement ends on that day.
-        let last_ms = end.to_unix_ms() - u64::from(Some(end) == self.period.until);
-        let end = CommitTime::from_unix_ms(last_ms).unwrap_or(end).max(start);
+        let last_ms = period.until.to_unix_ms().saturating_sub(1);
+        let end = CommitTime::from_unix_ms(last_ms).expect("it is at most a commit time");
+        let start = period.since.or(statement.first_time).unwrap_or(end).min(end);
         if self.statement_count == 0 {
             xml.start_document(MESSAGE_NAME, ROOT, header)?;
         }
@@ -192,6 +207,8 @@ fn write_details(
         let path = if entry.amount < 0 { "RltdPties/CdtrAcct" } else { "RltdPties/DbtrAcct" };
         xml.write_group(path, |xml| write_account_id(xml, account, map))?;
     }
+    let date = entry.transaction_id_date.map(|date| date.to_string());
+    xml.write_optional("RltdDts/IntrBkSttlmDt", date.as_deref())?;
     if uetr.or(reference).is_none() {
         // An escaped ID of 64 bytes has at most 386 characters.
         let text = format!("transaction_id={}", QuotedBytes(entry.transaction_id));

@@ -427,8 +427,8 @@ fn only_a_final_refusal_is_reported_as_rejected() {
 fn statement_has_signed_amounts_and_keeps_ids_as_text() {
     let [since, until] = ["2026-03-30", "2026-03-31"].map(|text| Some(parse_time(text)));
     let mut output = Vec::new();
-    let period = StatementPeriod { since, until };
-    let mut writer = StatementWriter::new(&mut output, build_map(), build_header(), period);
+    let period = StatementPeriod { since, until: until.unwrap(), is_interim: false };
+    let mut writer = StatementWriter::new(&mut output, build_map(), build_header());
     let entry = BookedEntry {
         position: Position(5),
         time: since,
@@ -436,19 +436,22 @@ fn statement_has_signed_amounts_and_keeps_ids_as_text() {
         amount: -105,
         counterparty: Some(AccountId(21)),
         transaction_id: b"</TxId>&",
+        transaction_id_date: "2026-03-29".parse().ok(),
     };
     writer.start_statement(AccountId(10), 5).unwrap();
     writer.add_entry(BookedEntry { kind: "opened", amount: 0, ..entry }).unwrap();
     writer.add_entry(entry).unwrap();
     writer.add_entry(BookedEntry { amount: 1, transaction_id: b"\x1b\0", ..entry }).unwrap();
-    writer.finish_statement(-99, true).unwrap();
+    writer.finish_statement(-99, period).unwrap();
     writer.start_statement(AccountId(11), 700).unwrap();
-    writer.finish_statement(700, false).unwrap();
+    writer.finish_statement(700, StatementPeriod { is_interim: true, ..period }).unwrap();
     assert!(writer.start_statement(AccountId(99), 0).is_err());
     writer.finish_document().unwrap();
 
     assert_eq!(find_texts(&output, "Amt"), ["0.05", "0.99", "1.05", "0.01", "700", "700"]);
     assert_eq!(find_texts(&output, "CdtDbtInd"), ["CRDT", "DBIT", "DBIT", "CRDT", "CRDT", "CRDT"]);
+    assert_eq!(find_texts(&output, "AcctSvcrRef"), ["5", "5-2"]);
+    assert_eq!(find_texts(&output, "IntrBkSttlmDt"), ["2026-03-29"; 2]);
     assert_eq!(find_texts(&output, "TxId"), ["</TxId>&"]);
     assert_eq!(find_texts(&output, "AddtlTxInf"), [r#"transaction_id="\u{1b}\0""#]);
     assert_eq!(find_texts(&output, "IBAN"), ["FR1420041010050500013M02606"; 2]);

@@ -716,6 +716,7 @@ fn statements_of_one_command_end_at_one_position_while_the_order_grows() {
                 opening_balance: 0,
                 entries: Vec::new(),
                 epoch: Default::default(),
+                is_interim: false,
             };
             let response = match StatementBatchQuery::decode(&request).map(Result::unwrap) {
                 // Each answer has one account, so the order grows between any two accounts.

@@ -29,6 +29,9 @@ pub struct StatementQuery {
     /// The epoch of the page that this query continues. The client checks it; it is not encoded.
     #[serde(skip)]
     pub epoch: Option<Epoch>,
+    /// That of the page that this query continues. It is not encoded.
+    #[serde(skip)]
+    pub is_interim: bool,
 }
 
 /// What a posted transaction did to one account. The stored statements hold it, so never reorder it.
@@ -106,6 +109,10 @@ pub struct StatementPage {
     /// The epoch in which the page was read. The client sets it; it is not encoded.
     #[serde(skip)]
     pub epoch: Epoch,
+    /// Whether later transactions may yet be before the statement's `until`, and change its last balance. The client
+    /// sets it; it is not encoded.
+    #[serde(skip)]
+    pub is_interim: bool,
 }
 
 impl StatementQuery {
@@ -120,6 +127,7 @@ impl StatementQuery {
             until: None,
             limit,
             epoch: None,
+            is_interim: false,
         }
     }
 
@@ -170,6 +178,7 @@ impl StatementQuery {
             to: Some(Position(page.statement_end.0 - 1)),
             limit: self.limit,
             epoch: Some(page.epoch),
+            is_interim: page.is_interim,
             ..StatementQuery::new(self.account)
         })
     }

@@ -60,6 +60,7 @@ impl<'a> PageBuilder<'a> {
         let (first_index, opening_balance) = self.find_opening_balance(account, start)?;
         let mut page = StatementPage {
             epoch: Default::default(),
+            is_interim: false,
             start,
             end: start,
             statement_end,

@@ -39,6 +39,8 @@ struct Parameters {
     /// The epoch of the previous page, as its `next` states it.
     #[param(value_type = Option<schemas::Integer64>)]
     epoch: Option<u64>,
+    /// That of the previous page, as its `next` states it.
+    is_interim: Option<bool>,
 }
 
 #[derive(Serialize)]
@@ -47,6 +49,7 @@ struct Statement<T> {
     end_position: String,
     opening_balance: String,
     closing_balance: String,
+    is_interim: bool,
     entries: T,
     next: Option<String>,
 }
@@ -68,7 +71,8 @@ pub(super) async fn read_statement(
     Extension(caller): Extension<Caller>,
     uri: Uri,
 ) -> Result<Response, ApiError> {
-    let Parameters { account, from, to, since, until, limit, epoch } = parse_query(&uri)?;
+    let Parameters { account, from, to, since, until, limit, epoch, is_interim } =
+        parse_query(&uri)?;
     let query = StatementQuery {
         account: AccountId(account),
         from: from.map(Position),
@@ -77,6 +81,7 @@ pub(super) async fn read_statement(
         until: parse_time("until", until)?,
         limit: parse_limit(limit)?,
         epoch: epoch.map(Epoch),
+        is_interim: is_interim.unwrap_or_default(),
     };
     let memory_bytes = (query.limit as usize + LEG_COUNT_MAX) * ELEMENT_MEMORY_BYTES;
     let memory = caller.quota.acquire_permit(Resource::MemoryBytes, memory_bytes)?;
@@ -88,7 +93,8 @@ pub(super) async fn read_statement(
     .await?;
     let next = query.build_next_query(&page).and_then(|next| {
         let (from, to, limit, epoch) = (next.from?, next.to?, next.limit, next.epoch?);
-        Some(format!("account={account}&from={from}&to={to}&limit={limit}&epoch={epoch}"))
+        let suffix = if next.is_interim { "&is_interim=true" } else { "" };
+        Some(format!("account={account}&from={from}&to={to}&limit={limit}&epoch={epoch}{suffix}"))
     });
     let entries = page
         .entries
@@ -99,6 +105,7 @@ pub(super) async fn read_statement(
         end_position: page.end.to_string(),
         opening_balance: page.opening_balance.to_string(),
         closing_balance: page.get_closing_balance().to_string(),
+        is_interim: page.is_interim,
         entries: LazyArray(entries),
         next,
     };

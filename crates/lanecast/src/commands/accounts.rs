@@ -7,7 +7,7 @@ use lanecast_postings::Record;
 use lanecast_protocol::ClientId;
 
 use super::client_flags::{ClientFlags, build_runtime};
-use super::output::ignore_closed_pipe;
+use super::output::{ignore_closed_pipe, mark_incomplete_rows};
 use super::output_stream::OutputStream;
 use super::row_output::{RowFormat, RowWriter, write_text_fields};
 
@@ -37,10 +37,12 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    ignore_closed_pipe(build_runtime()?.block_on(print_accounts(arguments)))
+    let mut has_rows = false;
+    let outcome = build_runtime()?.block_on(print_accounts(arguments, &mut has_rows));
+    mark_incomplete_rows(ignore_closed_pipe(outcome), has_rows)
 }
 
-async fn print_accounts(arguments: Arguments) -> anyhow::Result<ExitCode> {
+async fn print_accounts(arguments: Arguments, has_rows: &mut bool) -> anyhow::Result<ExitCode> {
     let mut reader = arguments.client.open_reader()?;
     let head = reader.fetch_head_position().await?;
     let mut writer =
@@ -52,6 +54,7 @@ async fn print_accounts(arguments: Arguments) -> anyhow::Result<ExitCode> {
         for account in page.accounts {
             let mut record = Record::from_balance(account);
             record.0.insert(4, ("position", page.position.into()));
+            *has_rows = true;
             writer.write_row(record, write_text_fields)?;
         }
         next_query = page.next_query;

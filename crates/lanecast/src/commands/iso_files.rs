@@ -69,7 +69,11 @@ pub async fn check_mapped_accounts(
     Ok(())
 }
 
-pub fn build_message_header() -> anyhow::Result<MessageHeader> {
+pub fn read_clock() -> anyhow::Result<CommitTime> {
     let unix_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis();
-    Ok(MessageHeader { id: rand::random(), creation_time: CommitTime::try_from(unix_ms as u64)? })
+    Ok(CommitTime::try_from(unix_ms as u64)?)
+}
+
+pub fn build_message_header() -> anyhow::Result<MessageHeader> {
+    Ok(MessageHeader { id: rand::random(), creation_time: read_clock()? })
 }

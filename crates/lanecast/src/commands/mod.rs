@@ -25,6 +25,7 @@ mod row_output;
 pub mod snapshot;
 pub mod statement;
 mod statement_output;
+mod statement_period;
 pub mod status;
 pub mod submit;
 pub mod tail;

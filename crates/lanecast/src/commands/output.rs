@@ -5,6 +5,8 @@ use std::process::ExitCode;
 
 pub use lanecast_postings::{escape_message, write_json_line};
 
+use super::output_stream::OutputStream;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
     /// One line of text per item.
@@ -25,6 +27,20 @@ pub fn write_table<const N: usize>(
         writeln!(output, "{}", cells.collect::<Vec<_>>().join("  ").trim_end())?;
     }
     Ok(())
+}
+
+/// Ends the rows of a command that has failed, so that their reader does not take them for all. The line is invalid as
+/// CSV and as JSON. Call it after the rows' writer is dropped.
+pub fn mark_incomplete_rows(
+    outcome: anyhow::Result<ExitCode>,
+    has_rows: bool,
+) -> anyhow::Result<ExitCode> {
+    if outcome.is_err() && has_rows {
+        // The error of `outcome` is reported instead.
+        let _ = OutputStream::open_standard_output()
+            .and_then(|mut output| output.write_all(b"\"INCOMPLETE: the command failed\n"));
+    }
+    outcome
 }
 
 /// Treats a closed standard output, as in `lanecast tail | head`, as success.

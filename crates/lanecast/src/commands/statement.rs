@@ -1,19 +1,19 @@
 //! `lanecast statement`: writes the entries of accounts between their opening and closing balances.
 
-use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use lanecast_client::{Reader, StatementCursor};
-use lanecast_iso20022::StatementPeriod;
 use lanecast_ledger::{AccountId, AccountListQuery, StatementPage, StatementQuery};
 use lanecast_postings::{ReadOptions, Record, Value};
-use lanecast_protocol::{CommitTime, Epoch, Position};
+use lanecast_protocol::{CommitTime, Position};
 
 use super::client_flags::{ClientFlags, build_runtime};
-use super::output::ignore_closed_pipe;
+use super::output::{ignore_closed_pipe, mark_incomplete_rows};
+use super::output_stream::write_stderr_line;
 use super::statement_output::{StatementFormat, StatementOutput};
+use super::statement_period::{StatementRange, fetch_range, fetch_timed_range};
 
 const COLUMNS: &[&str] = &[
     "account",
@@ -34,7 +34,10 @@ const COLUMNS: &[&str] = &[
 ];
 
 #[derive(clap::Args)]
-#[command(after_help = "A statement is complete only if it ends with its closing_balance row.")]
+#[command(
+    after_help = "A statement is complete only if it ends with its closing_balance row. It ends with interim_balance \
+    while later transactions may yet be before --until."
+)]
 pub struct Arguments {
     /// The account numbers [default: all accounts that the caller may read].
     #[arg(value_name = "ACCOUNT")]
@@ -67,10 +70,12 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    ignore_closed_pipe(build_runtime()?.block_on(print_statements(arguments)))
+    let mut has_rows = false;
+    let outcome = build_runtime()?.block_on(print_statements(arguments, &mut has_rows));
+    mark_incomplete_rows(ignore_closed_pipe(outcome), has_rows)
 }
 
-async fn print_statements(arguments: Arguments) -> anyhow::Result<ExitCode> {
+async fn print_statements(arguments: Arguments, has_rows: &mut bool) -> anyhow::Result<ExitCode> {
     let map_options = ReadOptions {
         trusts_ids: arguments.trust_ids,
         trusts_last_row: arguments.trust_last_row,
@@ -78,9 +83,7 @@ async fn print_statements(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let Arguments { accounts, from, to, since, until, format, account_map, client, .. } = arguments;
     let mut reader = client.open_reader()?;
-    let period = StatementPeriod { since, until };
-    let mut writer =
-        StatementOutput::open(format, COLUMNS, account_map.as_deref(), &map_options, period)?;
+    let mut writer = StatementOutput::open(format, COLUMNS, account_map.as_deref(), &map_options)?;
     let head = reader.fetch_head_position().await.context("cannot read the end of the order")?;
     let [from, to] = [from, to].map(|position| position.map(Position));
     let build_query =
@@ -92,23 +95,17 @@ async fn print_statements(arguments: Arguments) -> anyhow::Result<ExitCode> {
     loop {
         writer.check_accounts(&mut reader, head, &accounts).await?;
         if let Some(&account) = accounts.first() {
-            let (positions, epoch) = match range.clone() {
+            let selected = match range.take() {
                 Some(range) => range,
-                None => {
-                    let (query, describe_error) =
-                        (build_query(account), || describe_incomplete_statement(account));
-                    let range =
-                        fetch_range(&mut reader, head, query).await.with_context(describe_error)?;
-                    if format == StatementFormat::Camt053 {
-                        let outcome = is_final(&mut reader, head, query, range.1).await;
-                        writer.set_final(outcome.with_context(describe_error)?);
-                    }
-                    range
-                }
+                None => select_range(&mut reader, head, build_query(account), &mut writer)
+                    .await
+                    .with_context(|| describe_incomplete_statement(account))?,
             };
-            range = Some((positions.clone(), epoch));
+            let StatementRange { positions, epoch, is_interim } = range.insert(selected).clone();
             let cursor = StatementCursor::new(accounts, positions, epoch);
-            reader = write_statements(reader, cursor, &mut writer).await?;
+            // An unfinished camt.053 is not well-formed.
+            *has_rows = format != StatementFormat::Camt053;
+            reader = write_statements(reader, cursor, is_interim, &mut writer).await?;
         }
         let Some(query) = next_list else { break };
         let page = reader.fetch_account_page_after_head(head, &query).await?;
@@ -119,36 +116,27 @@ async fn print_statements(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Returns the positions that the bounds of `query` select. Without `to`, they end at `head`. They
-/// are of the returned epoch.
-async fn fetch_range(
+/// Returns the range of all statements, and announces it.
+async fn select_range(
     reader: &mut Reader,
     head: Position,
     query: StatementQuery,
-) -> anyhow::Result<(Range<Position>, Epoch)> {
-    let page = reader.fetch_statement_page(head, &StatementQuery { limit: 1, ..query }).await?;
-    let end = match query.to {
-        Some(_) => page.statement_end,
-        None => page.statement_end.min(head.max(query.from.unwrap_or_default())),
+    writer: &mut StatementOutput,
+) -> anyhow::Result<StatementRange> {
+    let range = match writer {
+        StatementOutput::Rows(_) => fetch_range(reader, head, query).await?,
+        StatementOutput::Camt053 { .. } => {
+            let (range, period) = fetch_timed_range(reader, head, query).await?;
+            writer.set_period(period);
+            range
+        }
     };
-    Ok((page.start.min(end)..end, page.epoch))
-}
-
-/// Returns whether no further transaction can be before the `until` of `query`: the order of `epoch`
-/// has a later one, and all earlier ones are below `head`.
-async fn is_final(
-    reader: &mut Reader,
-    head: Position,
-    query: StatementQuery,
-    epoch: Epoch,
-) -> anyhow::Result<bool> {
-    let last_time = CommitTime::from_unix_ms((1 << CommitTime::BIT_COUNT) - 1);
-    if query.until.is_none() || query.until == last_time {
-        return Ok(query.until.is_none());
+    if range.is_interim {
+        write_stderr_line(
+            "note: nothing is posted after the period yet, so its last balances are interim",
+        );
     }
-    let remainder = StatementQuery { since: query.until, until: last_time, limit: 1, ..query };
-    let page = reader.fetch_statement_page(head, &remainder).await?;
-    Ok(page.epoch == epoch && page.start < page.statement_end && page.start <= head)
+    Ok(range)
 }
 
 fn describe_incomplete_statement(account: AccountId) -> String {
@@ -159,6 +147,7 @@ fn describe_incomplete_statement(account: AccountId) -> String {
 async fn write_statements(
     mut reader: Reader,
     mut cursor: StatementCursor,
+    is_interim: bool,
     writer: &mut StatementOutput,
 ) -> anyhow::Result<Reader> {
     let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
@@ -173,6 +162,7 @@ async fn write_statements(
     let mut previous_balance = None;
     while let Some(pages) = receiver.recv().await {
         for (account, page) in pages {
+            let page = StatementPage { is_interim, ..page };
             let outcome = write_page(account, &page, previous_balance, writer);
             if outcome.is_err() {
                 writer.flush()?;
@@ -208,7 +198,8 @@ fn write_page(
     }
     page.entries.iter().map(Record::from_statement_entry).try_for_each(&mut write_row)?;
     if page.end == page.statement_end {
-        write_row(build_balance_record("closing_balance", page.end, page.get_closing_balance()))?;
+        let kind = if page.is_interim { "interim_balance" } else { "closing_balance" };
+        write_row(build_balance_record(kind, page.end, page.get_closing_balance()))?;
     }
     Ok(())
 }

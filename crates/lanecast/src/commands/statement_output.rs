@@ -11,7 +11,7 @@ use lanecast_postings::{ReadOptions, Record, Value};
 use lanecast_protocol::Position;
 
 use super::iso_files::{build_message_header, check_mapped_accounts, load_account_map};
-use super::output_stream::{OutputStream, write_stderr_line};
+use super::output_stream::OutputStream;
 use super::row_output::{RowFormat, RowWriter, write_text_fields};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -29,17 +29,18 @@ pub enum StatementFormat {
 
 pub enum StatementOutput {
     Rows(RowWriter<OutputStream>),
-    Camt053 { writer: Box<StatementWriter<BufWriter<OutputStream>>>, is_final: bool },
+    Camt053 {
+        writer: Box<StatementWriter<BufWriter<OutputStream>>>,
+        period: Option<StatementPeriod>,
+    },
 }
 
 impl StatementOutput {
-    /// Call it before the end of the order is read.
     pub fn open(
         format: StatementFormat,
         columns: &'static [&str],
         account_map: Option<&Path>,
         map_options: &ReadOptions,
-        period: StatementPeriod,
     ) -> anyhow::Result<StatementOutput> {
         let output = OutputStream::open_standard_output()?;
         let format = match format {
@@ -49,8 +50,8 @@ impl StatementOutput {
             StatementFormat::Camt053 => {
                 let path = account_map.context("--format camt.053 needs --account-map")?;
                 let (map, header) = (load_account_map(path, map_options)?, build_message_header()?);
-                let writer = StatementWriter::new(BufWriter::new(output), map, header, period);
-                return Ok(StatementOutput::Camt053 { writer: writer.into(), is_final: false });
+                let writer = StatementWriter::new(BufWriter::new(output), map, header);
+                return Ok(StatementOutput::Camt053 { writer: writer.into(), period: None });
             }
         };
         ensure!(account_map.is_none(), "--account-map needs --format camt.053");
@@ -68,23 +69,20 @@ impl StatementOutput {
         check_mapped_accounts(reader, head, writer.get_map(), accounts, None).await
     }
 
-    /// States whether the closing balances can still change.
-    pub fn set_final(&mut self, is_period_final: bool) {
-        if let StatementOutput::Camt053 { is_final, .. } = self {
-            *is_final = is_period_final;
-        }
-        if !is_period_final {
-            write_stderr_line(
-                "note: nothing is posted at or after --until yet, so the balances are interim (ITBD)",
-            );
+    /// Call it before the first row of a camt.053.
+    pub fn set_period(&mut self, statement_period: StatementPeriod) {
+        if let StatementOutput::Camt053 { period, .. } = self {
+            *period = Some(statement_period);
         }
     }
 
     /// Takes each account's opening balance, entries and closing balance in this order.
     pub fn write_row(&mut self, record: Record<'_>) -> io::Result<()> {
-        let (writer, is_final) = match self {
+        let (writer, period) = match self {
             StatementOutput::Rows(writer) => return writer.write_row(record, write_text_fields),
-            StatementOutput::Camt053 { writer, is_final } => (writer, is_final),
+            StatementOutput::Camt053 { writer, period } => {
+                (writer, period.expect("the period is set"))
+            }
         };
         let find_value = |name| record.0.iter().find(|field| field.0 == name).map(|field| &field.1);
         let find_integer = |name| match find_value(name) {
@@ -98,8 +96,8 @@ impl StatementOutput {
             (Some(Value::Name("opening_balance")), _) => {
                 writer.start_statement(AccountId(get_integer("account") as u64), balance as i64)
             }
-            (Some(Value::Name("closing_balance")), _) => {
-                writer.finish_statement(balance as i64, *is_final)
+            (Some(Value::Name("closing_balance" | "interim_balance")), _) => {
+                writer.finish_statement(balance as i64, period)
             }
             (Some(Value::Name(kind)), Some(Value::Bytes(transaction_id))) => {
                 let time = match find_value("time") {
@@ -107,9 +105,20 @@ impl StatementOutput {
                     _ => None,
                 };
                 let counterparty = find_integer("counterparty").map(|id| AccountId(id as u64));
+                let transaction_id_date = match find_value("transaction_id_date") {
+                    Some(&Value::Date(date)) => Some(date),
+                    _ => None,
+                };
                 let amount = get_integer("amount") as i64;
-                let entry =
-                    BookedEntry { position, time, kind, amount, counterparty, transaction_id };
+                let entry = BookedEntry {
+                    position,
+                    time,
+                    kind,
+                    amount,
+                    counterparty,
+                    transaction_id,
+                    transaction_id_date,
+                };
                 writer.add_entry(entry)
             }
             _ => unreachable!("{record:?} is not a row of a statement"),

@@ -7,6 +7,7 @@ use std::fs;
 
 use lanecast_ledger::{AccountId, Operation};
 
+use crate::http::api::Api;
 use crate::support::*;
 
 const PAYMENTS: &str = include_str!("../../../../examples/iso20022/payments.xml");
@@ -27,7 +28,8 @@ fn find_claim_result(posting: &Posting) -> Option<&'static str> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn message_is_checked_settled_once_and_stated() {
-    let (mut cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let mut cluster = TestCluster::start_with_options(|options| options.http_node_count = 1).await;
+    let directory = tempfile::tempdir().unwrap();
     let write_file = |name, text: &str| fs::write(directory.path().join(name), text).unwrap();
     write_file("accounts.csv", ACCOUNTS);
     write_file("payments.xml", PAYMENTS);
@@ -68,10 +70,34 @@ async fn message_is_checked_settled_once_and_stated() {
     for (until, expected) in [(booking_time.as_str(), "CLBD"), ("2200-01-01", "ITBD")] {
         let arguments = format!("statement 10 --format camt.053 --until {until}");
         assert_eq!(find_texts(&run_client(&arguments, 0).await.0, "Cd")[1], expected);
+        let is_interim = expected == "ITBD";
+        let mut command =
+            cluster.build_command(&format!("statement 10 --format csv --until {until}"));
+        let (rows, note) = run_command(&mut command, 0).await;
+        assert_eq!(
+            [rows.contains("interim_balance"), !rows.contains("closing_balance"), !note.is_empty()],
+            [is_interim; 3]
+        );
+        let mut query = Some(format!("account=10&limit=1&until={until}"));
+        while let Some(text) = query {
+            let page =
+                Api::open(&cluster, "bank-1").get_json(&format!("statement?{text}"), 200).await;
+            assert_eq!(page["is_interim"], is_interim, "{text}");
+            query = page["next"].as_str().map(String::from);
+        }
     }
+    // Without `--until`, the period ends with the last posted transaction, whatever the command's clock shows.
+    assert_eq!(find_texts(&statement, "ToDtTm"), [booking_time.as_str(); 2]);
     let (statement, errors) = run_client("statement 10 11 --format camt.053", 2).await;
     assert!(errors.contains("no row for account 11"), "{errors}");
     assert!(roxmltree::Document::parse(&statement).is_err());
+
+    let mut command = cluster.build_command("statement 10 20 --client bank-1 --format csv");
+    let (rows, _) = run_command(&mut command, 2).await;
+    assert!(
+        rows.contains("closing_balance") && rows.ends_with("\n\"INCOMPLETE: the command failed\n"),
+        "{rows}"
+    );
 
     let order = cluster.verify_order_with_rules(&[], find_claim_result).await;
     assert!(order.balances.contains(&(21, 250)), "{:?}", order.balances);
@@ -97,6 +123,7 @@ async fn dated_ids_are_scoped_by_the_settlement_date() {
         cluster.build_command("statement 21 --format camt.053 --account-map accounts.csv");
     let (statement, _) = run_command(command.current_dir(&directory), 0).await;
     assert_eq!(find_texts(&statement, "TxId"), ["pay-1", "pay-1"]);
+    assert_eq!(find_texts(&statement, "IntrBkSttlmDt"), ["2026-03-30", "2026-03-31"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -320,6 +320,7 @@ impl TestReplica {
         let until = random.random_range(since + 2..self.batch_count + 20);
         StatementQuery {
             epoch: None,
+            is_interim: false,
             account,
             from: random.random_bool(0.4).then_some(Position(from)),
             to: random.random_bool(0.4).then(|| Position(random.random_range(from..end))),

@@ -25,6 +25,11 @@ public final class StatementPage extends Row {
         return getLong("closing_balance");
     }
 
+    /** Returns whether later transactions may yet be before {@code until}, and change the last balance. */
+    public boolean isInterim() {
+        return Boolean.parseBoolean(getText("is_interim"));
+    }
+
     /** Each has {@code position}, {@code kind}, {@code amount}, {@code balance} and more. There may be none. */
     public List<Row> getEntries() {
         return getRows("entries");

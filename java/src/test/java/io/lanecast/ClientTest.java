@@ -137,6 +137,10 @@ class ClientTest {
         payee.readStatement(query, pages::add);
         assertEquals(List.of(10_000, 500), pages.stream().map(page -> page.getEntries().size()).toList());
         assertEquals(20_000, pages.get(1).getOpeningBalance());
+        List<Boolean> interimMarks = new ArrayList<>(List.of(pages.get(1).isInterim()));
+        StatementQuery openPeriod = query.withTimes(null, Instant.parse("2200-01-01T00:00:00Z"));
+        payee.readStatement(openPeriod, page -> interimMarks.add(page.isInterim()));
+        assertEquals(List.of(false, true, true), interimMarks);
         assertEquals(21_000, pages.get(1).getClosingBalance());
 
         submitPosted(operator, Posting.openAccounts("open-many", 100_000, 10_001, 3, 0));

@@ -1,0 +1,44 @@
+# One identity for a pacs.008 transfer
+
+A transfer may have a `UETR`, a `TxId` and an `InstrId`, and a resend may gain, lose or change any of them. The cluster deduplicates one ID. Release 0.4.0 took the first reference present, so a
+resend with another one was paid again, and another payment with a reused one got the first one's `ACSC`. [The manual](../docs/iso20022.md#resends) has the rules that replaced this.
+
+Three things had to hold: concurrent submitters pay once, a file that 0.4.0 settled stays settled, and no node changes.
+
+## Options
+
+None but the last was built; each fails on a case that the tests now have.
+
+| Option | Why not |
+|---|---|
+| One fixed element per bank | A bank's messages differ: SEPA has a `TxId`, cross-border ones often only a `UETR`. A bank that chose `TxId` would pay its old files again. |
+| Prefer `TxId`, and look up the `UETR` | A resend that loses or changes its `TxId` is then paid again, which 0.4.0 prevented. A lookup by `UETR` would answer `not_seen`. |
+| Look up the other references before sending | Two submitters both find nothing. Nothing records the `TxId` of a transfer that was paid under its `UETR`. |
+| Reserve the other reference as an ID of its own | One transaction less, but a lookup of that `TxId` answers `cancelled` for a settled payment, on every interface. |
+| A digest of the whole transfer in the memo | 0.4.0 would answer `AM05` for a file that this release has settled, and creditors would get another memo. |
+| Claim all references at once, and let the lowest position win | `{TxId}` and `{TxId, UETR}` can each hold their own earliest claim, and both pay. |
+| **Claim one kind of reference after the other, under derived IDs; keep the payment's bytes** | Chosen. It costs one transaction per reference. |
+
+A claim describes its transfer completely, so a later version can finish the claims of a killed command. Without that, one crash would leave a resend pending for ever.
+
+## What cannot be known
+
+A transfer with the same `TxId` and content in next month's message is a resend or the next rent. `ACSC` may lose a payment and `RJCT` may cause a second one, so it is `PDNG` with the earlier position.
+One changed attribute among `MsgId`, date and `UETR` counts as a resend, since each has an ordinary cause: a regenerated file, a date set at each send, a stamping gateway.
+
+A transfer that 0.4.0 paid under its `UETR` left its `TxId` nowhere. A resend without that `UETR` is recognized only once the original file has been submitted again, which is an upgrade step.
+
+## Dated IDs
+
+A bank with business dates has no permanent IDs, and a date may be at most 31 days ahead. A `UETR` is therefore claimed under the end of its 28-day period, and looked up in the other periods. One marker per period keeps that
+to the periods in use. Searching the last seven days alone, as first proposed, misses a resend on the eighth and two concurrent ones; it remains for payments without claims.
+
+## Wrong guesses
+
+- The first version let a claim describe a payment only if it preceded that payment. A claim that a resend adds later then proved nothing, and a different payment with the same memo got `ACSC`. A failing case of the model test led to it.
+  Claims now have a digest of the memo, so a later one counts if it fits the payment.
+- Two transfers of one file can continue one earlier payment through different references. Both were `ACSC` at one position, although the control sum counted both.
+
+## Cost
+
+A transfer takes one claim per reference, of about 200 bytes, and one lookup for each reference that is not its ID. A dated `UETR` takes up to 14 more lookups, and one per other period in use.
