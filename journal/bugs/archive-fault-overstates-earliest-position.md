@@ -5,4 +5,4 @@
 - **Cause.** Every error of the archive gave that position. A damaged segment also failed each binary search that passed through it.
 - **Fix.** The position is the end of the damaged block or segment, or the replica's oldest cursor if that is lower. A search passes over invalid segments.
 - **Tests.** `tail_of_a_damaged_block_fails_with_the_end_of_that_block` and `invalid_segment_hides_only_its_own_positions`.
-- **Limit.** An unreachable store, or more than 16 consecutive invalid segments, still gives the first position that needs no archive.
+- **Limit.** An unreachable store still gives the first position that needs no archive.

@@ -114,7 +114,7 @@ fn write_blocks(
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     let batches = generate_batches(&arguments);
-    let worker = ArchiveWorker::spawn(&arguments.url, CLUSTER_ID)?;
+    let worker = ArchiveWorker::spawn(&arguments.url, CLUSTER_ID, None)?;
     let start = Instant::now();
     let mut head = None;
     for blocks in

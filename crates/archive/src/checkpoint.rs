@@ -99,7 +99,11 @@ impl Checkpoint {
         output.into()
     }
 
-    /// It has none if the cluster file of its command had no replica with statements.
+    pub fn iter_state_parts(&self) -> impl Iterator<Item = &Part> {
+        self.parts.iter().filter(|part| part.kind == PartKind::State)
+    }
+
+    /// It has none if no replica was known to keep statements when it was written.
     pub fn iter_statement_parts(&self) -> impl Iterator<Item = &Part> {
         self.parts.iter().filter(|part| matches!(part.kind, PartKind::Statements { .. }))
     }

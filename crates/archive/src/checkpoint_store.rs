@@ -10,18 +10,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use lanecast_protocol::{ClusterId, Position};
+use lanecast_protocol::{ClusterConfig, ClusterId, Position};
 
 use crate::checkpoint::MANIFEST_BYTES_MAX;
 use crate::codec::check_field;
-use crate::names::{MANIFEST_TREE, PART_TREE, format_manifest_name};
+use crate::names::{MANIFEST_TREE, PART_TREE, STATEMENT_REVISION_TREE, format_manifest_name};
 use crate::transfer::spawn_read;
 use crate::{
-    Archive, ArchiveError, Checkpoint, CheckpointChain, FormatError, PART_BYTES_MAX, Part, Segment,
+    Archive, ArchiveError, Checkpoint, CheckpointChain, FormatError, ObjectHash, PART_BYTES_MAX,
+    Part, Segment,
 };
 
 /// The number of parts that are read ahead.
-const PART_READ_COUNT: usize = 32;
+pub(crate) const PART_READ_COUNT: usize = 32;
 /// About the most transactions that one checkpoint adds. It bounds the manifest and the temporary files.
 const ADDED_POSITION_COUNT_MAX: u64 = 1 << 29;
 
@@ -42,7 +43,7 @@ impl Archive {
         &self,
         cluster_id: ClusterId,
     ) -> Result<Option<CheckpointPlan>, ArchiveError> {
-        let number = self.list_checkpoint_numbers().await?.last().map_or(0, |last| last + 1);
+        let number = self.list_numbers(MANIFEST_TREE).await?.last().map_or(0, |last| last + 1);
         let previous = self.find_checkpoint(cluster_id, |_| true).await?.map(|found| found.0);
         let start = previous.as_ref().map_or(Position(0), |previous| previous.position);
         let head = self.read_head(cluster_id, None).await?;
@@ -104,18 +105,50 @@ impl Archive {
         cluster_id: ClusterId,
         is_eligible: impl Fn(&Checkpoint) -> bool,
     ) -> Result<Option<(Checkpoint, Arc<Segment>)>, ArchiveError> {
+        self.search_checkpoints(cluster_id, is_eligible, Err).await
+    }
+
+    /// Does what [`Archive::find_checkpoint`] does, but adds a damaged manifest or segment to `damage`, and continues.
+    pub async fn find_intact_checkpoint(
+        &self,
+        cluster_id: ClusterId,
+        is_eligible: impl Fn(&Checkpoint) -> bool,
+        damage: &mut Vec<ArchiveError>,
+    ) -> Result<Option<(Checkpoint, Arc<Segment>)>, ArchiveError> {
+        let handle_damage = |error| {
+            damage.push(error);
+            Ok(())
+        };
+        self.search_checkpoints(cluster_id, is_eligible, handle_damage).await
+    }
+
+    async fn search_checkpoints(
+        &self,
+        cluster_id: ClusterId,
+        is_eligible: impl Fn(&Checkpoint) -> bool,
+        mut handle_damage: impl FnMut(ArchiveError) -> Result<(), ArchiveError>,
+    ) -> Result<Option<(Checkpoint, Arc<Segment>)>, ArchiveError> {
         let start = self.retry_request(|| self.read_archive_start()).await?;
-        let first_number = start.map_or(0, |start| start.number);
-        for &number in self.list_checkpoint_numbers().await?.range(first_number..).rev() {
-            let checkpoint = self.read_checkpoint(cluster_id, number).await?;
-            if is_eligible(&checkpoint)
-                && self.retry_request(|| self.has_segment(checkpoint.sequence)).await?
-            {
-                let read_segment = || self.read_segment(Some(cluster_id), checkpoint.sequence);
-                let segment = self.retry_request(read_segment).await?;
-                if segment.hash == checkpoint.segment_hash {
-                    return Ok(Some((checkpoint, Arc::new(segment))));
+        let first_number = start.map(|start| start.number);
+        let mut numbers = self.list_numbers(MANIFEST_TREE).await?;
+        // A pruned archive needs this manifest, so its absence is damage.
+        numbers.extend(first_number);
+        for &number in numbers.range(first_number.unwrap_or(0)..).rev() {
+            let read_candidate = async {
+                let checkpoint = self.read_checkpoint(cluster_id, number).await?;
+                if !is_eligible(&checkpoint)
+                    || !self.retry_request(|| self.has_segment(checkpoint.sequence)).await?
+                {
+                    return Ok(None);
                 }
+                let read_segment = || self.read_segment(Some(cluster_id), checkpoint.sequence);
+                let segment = Arc::new(self.retry_request(read_segment).await?);
+                Ok((segment.hash == checkpoint.segment_hash).then_some((checkpoint, segment)))
+            };
+            match read_candidate.await {
+                Ok(None) => {}
+                Err(error) if ArchiveError::is_invalid_object(&error) => handle_damage(error)?,
+                result => return result,
             }
         }
         Ok(None)
@@ -129,15 +162,38 @@ impl Archive {
     ) -> Result<CheckpointChain, ArchiveError> {
         let mut checkpoints = vec![last];
         while let Some((number, hash)) = checkpoints.last().and_then(|last| last.previous) {
-            let previous = self.read_checkpoint(cluster_id, number).await?;
-            if previous.compute_hash(cluster_id) != hash {
-                let cause = "its successor has another previous_hash";
-                return Err(ArchiveError::new_invalid_checkpoint(number, cause));
-            }
-            checkpoints.push(previous);
+            checkpoints.push(self.read_linked_checkpoint(cluster_id, number, hash).await?);
         }
         checkpoints.reverse();
         Ok(CheckpointChain(checkpoints))
+    }
+
+    /// Reads the checkpoint that a successor names by `number` and `hash`.
+    pub(crate) async fn read_linked_checkpoint(
+        &self,
+        cluster_id: ClusterId,
+        number: u64,
+        hash: ObjectHash,
+    ) -> Result<Checkpoint, ArchiveError> {
+        let checkpoint = self.read_checkpoint(cluster_id, number).await?;
+        if checkpoint.compute_hash(cluster_id) != hash {
+            let cause = "its successor has another previous_hash";
+            return Err(ArchiveError::new_invalid_checkpoint(number, cause));
+        }
+        Ok(checkpoint)
+    }
+
+    /// Records that a replica keeps statements in the cluster file of `revision`.
+    pub async fn record_statement_revision(&self, revision: u64) -> Result<(), ArchiveError> {
+        let name = format!("{STATEMENT_REVISION_TREE}/{revision:020}");
+        self.create_object(&name, Bytes::new()).await?;
+        self.sync_directories(&[name]).await
+    }
+
+    /// Returns whether checkpoints must have statements: a replica keeps them in `config`, or in a later revision.
+    pub async fn requires_statements(&self, config: &ClusterConfig) -> Result<bool, ArchiveError> {
+        Ok(config.nodes.iter().any(|node| node.statements)
+            || self.list_numbers(STATEMENT_REVISION_TREE).await?.last() > Some(&config.revision))
     }
 
     /// Returns each of `parts` with its verified bytes, in order.
@@ -145,15 +201,20 @@ impl Archive {
         &self,
         parts: impl IntoIterator<Item = &'a Part>,
     ) -> impl Stream<Item = Result<(&'a Part, Bytes), ArchiveError>> {
-        let read_part = async |part: &'a Part| {
-            let (archive, owned_part) = (self.clone(), part.clone());
-            let read = move || {
-                let (archive, part) = (archive.clone(), owned_part.clone());
-                async move { archive.read_part(&part).await }
-            };
-            Ok((part, spawn_read(!self.is_directory(), read).await?))
-        };
+        let read_part =
+            async |part: &'a Part| Ok((part, self.spawn_part_read(part.clone()).await?));
         stream::iter(parts).map(read_part).buffered(PART_READ_COUNT)
+    }
+
+    pub(crate) fn spawn_part_read(
+        &self,
+        part: Part,
+    ) -> impl Future<Output = Result<Bytes, ArchiveError>> + use<> {
+        let archive = self.clone();
+        spawn_read(self.is_retried(), move || {
+            let (archive, part) = (archive.clone(), part.clone());
+            async move { archive.read_part(&part).await }
+        })
     }
 
     /// Reads `parts` from the device, and fails if one is missing or damaged.
@@ -187,8 +248,8 @@ impl Archive {
             .map_err(|cause| describe_invalid_part(part, cause))
     }
 
-    async fn list_checkpoint_numbers(&self) -> Result<BTreeSet<u64>, ArchiveError> {
-        let names = self.retry_request(|| self.list_names(MANIFEST_TREE)).await?;
+    async fn list_numbers(&self, tree: &str) -> Result<BTreeSet<u64>, ArchiveError> {
+        let names = self.retry_request(|| self.list_names(tree)).await?;
         Ok(names.iter().filter_map(|name| name.rsplit('/').next()?.parse().ok()).collect())
     }
 }

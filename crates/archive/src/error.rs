@@ -49,6 +49,11 @@ impl ArchiveError {
         matches!(self, ArchiveError::InvalidSegment { .. } | ArchiveError::InvalidRange { .. })
     }
 
+    /// Returns whether the store has answered, and an object is missing or damaged.
+    pub fn is_invalid_object(&self) -> bool {
+        self.is_damage() || matches!(self, ArchiveError::InvalidCheckpoint { .. })
+    }
+
     /// Returns whether a read has failed because its position is pruned.
     pub fn is_pruned(&self) -> bool {
         match self {

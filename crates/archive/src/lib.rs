@@ -7,6 +7,7 @@
 
 mod block;
 mod checkpoint;
+mod checkpoint_query;
 mod checkpoint_store;
 mod codec;
 mod error;
@@ -20,6 +21,8 @@ mod restore;
 mod rollback;
 mod scan;
 mod segment;
+#[cfg(feature = "io")]
+mod staged_files;
 mod store;
 #[cfg(feature = "io")]
 mod store_failure;
@@ -30,6 +33,7 @@ mod worker;
 
 pub use block::{ArchivedBatch, BlockReference, decode_block, encode_block};
 pub use checkpoint::{Checkpoint, CheckpointChain, PART_BYTES_MAX, Part, PartKind};
+pub use checkpoint_query::{CheckpointAnswer, CheckpointData, CheckpointQuery};
 pub use checkpoint_store::CheckpointPlan;
 pub use error::{ArchiveError, FormatError};
 pub use object_store;

@@ -108,7 +108,8 @@ fn open_bucket(
         retry_timeout: RETRY_TIMEOUT,
         ..RetryConfig::default()
     };
-    let builder = builder.with_bucket_name(bucket).with_retry(retry);
+    // `DeleteObjects` reports a denial within a successful response, and not every store has it.
+    let builder = builder.with_bucket_name(bucket).with_retry(retry).with_disable_bulk_delete(true);
     let upload_store = Arc::new(PrefixStore::new(builder.clone().build()?, prefix));
     let key = AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout);
     let timeout = builder.get_config_value(&key).unwrap_or(format!("{READ_TIMEOUT:?}"));

@@ -15,9 +15,11 @@ const FLAT_NUMBER_END: u64 = 1_000_000;
 const BLOCK_TREE_COUNT: u8 = 8;
 /// Its paths sort before all flat names.
 pub(crate) const SEGMENT_TREE: &str = "segments/0";
+pub(crate) const DISCARDED_TREE: &str = "discarded";
 pub(crate) const MANIFEST_TREE: &str = "checkpoints/manifests";
 pub(crate) const PART_TREE: &str = "checkpoints/parts";
 pub(crate) const START_TREE: &str = "checkpoints/start";
+pub(crate) const STATEMENT_REVISION_TREE: &str = "checkpoints/statement-revisions";
 
 fn format_nested_name(tree: &str, number: u64, file_name: &str) -> String {
     let digits = format!("{number:020}");
@@ -48,12 +50,23 @@ pub(crate) fn parse_segment_name(name: &str) -> Option<u64> {
 
 /// Returns the path at which a rollback keeps the segment `bytes`.
 pub(crate) fn format_discarded_name(sequence: u64, bytes: &[u8]) -> String {
-    format!("discarded/{sequence:020}-{}", hex::encode(&blake3::hash(bytes).as_bytes()[..16]))
+    format!(
+        "{DISCARDED_TREE}/{sequence:020}-{}",
+        hex::encode(&blake3::hash(bytes).as_bytes()[..16])
+    )
+}
+
+pub(crate) fn parse_discarded_sequence(name: &str) -> Option<u64> {
+    parse_leading_number(name)
 }
 
 /// Returns the first position of the block at `name`.
 pub(crate) fn parse_block_position(name: &str) -> Option<Position> {
-    name.rsplit('/').next()?.split_once('-')?.0.parse().ok().map(Position)
+    parse_leading_number(name).map(Position)
+}
+
+fn parse_leading_number(name: &str) -> Option<u64> {
+    name.rsplit('/').next()?.split_once('-')?.0.parse().ok()
 }
 
 pub(crate) fn format_manifest_name(number: u64) -> String {

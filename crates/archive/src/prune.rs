@@ -151,6 +151,14 @@ impl Archive {
                 .partition(|name| is_unneeded(name) == Some(true));
             let deletions = stream::iter(&names).map(|name| self.delete_object(name));
             deletions.buffer_unordered(DELETE_REQUEST_COUNT).try_collect::<()>().await?;
+            #[cfg(feature = "io")]
+            let names = {
+                let is_abandoned = |name: &str, object_name: &str| {
+                    is_unneeded(name).or(is_unneeded(object_name)) == Some(true)
+                };
+                let staged_names = self.remove_staged_files(tree, is_abandoned).await?;
+                BTreeSet::from_iter(names.into_iter().chain(staged_names))
+            };
             self.remove_empty_directories(&names, kept_names.last());
             removed_count += names.len();
         }

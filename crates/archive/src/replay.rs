@@ -9,7 +9,7 @@ use lanecast_protocol::{
     apply_ordered_batch, check_rule_version, find_activation,
 };
 
-use crate::{Archive, ArchiveError, ArchivedBatch, Checkpoint, PartKind, Segment};
+use crate::{Archive, ArchiveError, ArchivedBatch, Checkpoint, Segment};
 
 pub struct Replay<'a, S> {
     pub(crate) state_machine: &'a mut S,
@@ -65,7 +65,7 @@ impl<'a, S: StateMachine> Replay<'a, S> {
         }
         check_rule_version(self.state_machine, rule_version)
             .map_err(|error| describe_obstacle(error.to_string()))?;
-        let parts = checkpoint.parts.iter().filter(|part| part.kind == PartKind::State);
+        let parts = checkpoint.iter_state_parts();
         let (mut reads, mut state) = (pin!(archive.read_parts(parts)), Vec::new());
         while let Some((_, bytes)) = reads.try_next().await? {
             state.extend_from_slice(&bytes);

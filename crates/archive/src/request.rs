@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use lanecast_protocol::{ClusterId, LogIndex, Position};
 
-use crate::{Archive, ArchiveError, ArchivedBatch, BlockReference, Segment, SegmentCheck};
+use crate::{
+    Archive, ArchiveError, ArchivedBatch, BlockReference, CheckpointAnswer, CheckpointQuery,
+    Segment, SegmentCheck,
+};
 
 /// Each request gets exactly one reply, after any delay and in any order.
 #[derive(Clone, Debug)]
@@ -29,6 +32,13 @@ pub enum ArchiveRequest {
     },
     /// See [`Archive::find_sequence`].
     FindSequence { index: LogIndex, head: Arc<Segment> },
+    /// See [`Archive::query_checkpoints`].
+    QueryCheckpoints {
+        request_id: u64,
+        head: Arc<Segment>,
+        state_machine: String,
+        query: CheckpointQuery,
+    },
 }
 
 #[derive(Debug)]
@@ -59,6 +69,10 @@ pub enum ArchiveReply {
         check: SegmentCheck,
     },
     SequenceFound(Result<u64, ArchiveError>),
+    CheckpointsQueried {
+        request_id: u64,
+        result: Result<CheckpointAnswer, ArchiveError>,
+    },
 }
 
 impl ArchiveRequest {
@@ -82,6 +96,9 @@ impl ArchiveRequest {
                 ArchiveReply::SegmentsChecked { is_recheck, check }
             }
             ArchiveRequest::FindSequence { .. } => ArchiveReply::SequenceFound(Err(error)),
+            ArchiveRequest::QueryCheckpoints { request_id, .. } => {
+                ArchiveReply::CheckpointsQueried { request_id, result: Err(error) }
+            }
         }
     }
 }
@@ -117,6 +134,10 @@ impl Archive {
             }
             ArchiveRequest::FindSequence { index, head } => {
                 ArchiveReply::SequenceFound(self.find_sequence(index, &head).await)
+            }
+            ArchiveRequest::QueryCheckpoints { request_id, head, state_machine, query } => {
+                let result = self.query_checkpoints(&head, &state_machine, query).await;
+                ArchiveReply::CheckpointsQueried { request_id, result }
             }
         }
     }

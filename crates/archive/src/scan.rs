@@ -46,7 +46,7 @@ impl Archive {
         segment_count: u64,
     ) -> impl Stream<Item = Result<ScanItem, ArchiveError>> {
         let first_sequence = previous.as_ref().map_or(0, |previous| previous.sequence + 1);
-        self.scan_range(cluster_id, previous, first_sequence..segment_count, !self.is_directory())
+        self.scan_range(cluster_id, previous, first_sequence..segment_count, self.is_retried())
     }
 
     /// Reads and checks the segments `sequences` and all their blocks. The first must follow `previous`

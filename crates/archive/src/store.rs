@@ -6,6 +6,7 @@
 //! - A segment that [`Archive::read_head`] returns is durable.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 #[cfg(feature = "io")]
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 
 use crate::block::BLOCK_BYTES_MAX;
+use crate::checkpoint_query::SummaryCache;
 use crate::codec::{check_cluster, check_field};
 #[cfg(feature = "io")]
 use crate::location::{Location, create_directories, open_location};
@@ -33,7 +35,7 @@ use crate::{
     ArchiveError, ArchivedBatch, BlockReference, FormatError, Segment, decode_block, encode_block,
 };
 
-/// The most consecutive invalid segments that a search passes over.
+/// The most consecutive invalid segments that a search reads one by one.
 const SKIPPED_SEGMENT_COUNT_MAX: u64 = 16;
 /// An empty object, with which a writer tests that the store refuses to overwrite.
 #[cfg(feature = "io")]
@@ -49,9 +51,11 @@ pub struct Archive {
     #[cfg(feature = "io")]
     upload_timeout: Arc<UploadTimeout>,
     #[cfg(feature = "io")]
-    directory: Option<PathBuf>,
+    pub(crate) directory: Option<PathBuf>,
     #[cfg_attr(not(feature = "io"), expect(dead_code))]
     is_cache_bypassed: bool,
+    is_retry_disabled: bool,
+    pub(crate) summary_cache: Arc<SummaryCache>,
 }
 
 impl Archive {
@@ -100,12 +104,24 @@ impl Archive {
             #[cfg(feature = "io")]
             directory: None,
             is_cache_bypassed: false,
+            is_retry_disabled: false,
+            summary_cache: Arc::default(),
         }
     }
 
     /// Returns a handle whose reads of a directory reach the device, for a check that vouches for the stored copy.
     pub(crate) fn bypass_page_cache(&self) -> Archive {
         Archive { is_cache_bypassed: true, ..self.clone() }
+    }
+
+    /// Returns a handle for a caller that has other sources, and repeats its requests itself.
+    pub(crate) fn disable_retries(&self) -> Archive {
+        Archive { is_retry_disabled: true, ..self.clone() }
+    }
+
+    /// Returns whether a request that the network or the server fails is repeated for some minutes.
+    pub(crate) fn is_retried(&self) -> bool {
+        !self.is_directory() && !self.is_retry_disabled
     }
 
     pub(crate) fn is_directory(&self) -> bool {
@@ -281,20 +297,8 @@ impl Archive {
                 position == candidate.get_end_position() && !candidate.contents.blocks.is_empty();
             let sequence = if is_next { low } else { low.midpoint(high) };
             // An invalid segment must not hide the others, so the search uses the next valid one.
-            let mut valid_segment = None;
-            for next in sequence..high {
-                match self.read_segment(Some(head.cluster_id), next).await {
-                    Err(error @ ArchiveError::InvalidSegment { .. })
-                        if next - sequence < SKIPPED_SEGMENT_COUNT_MAX =>
-                    {
-                        failure = Some(Box::new(error))
-                    }
-                    outcome => {
-                        valid_segment = Some(outcome?);
-                        break;
-                    }
-                }
-            }
+            let valid_segment =
+                self.find_valid_segment(head.cluster_id, sequence..high, &mut failure).await?;
             if valid_segment.as_ref().is_none_or(|segment| position < segment.first_position) {
                 high = sequence;
             }
@@ -306,6 +310,28 @@ impl Archive {
             candidate = Arc::new(segment);
         }
         Ok(candidate)
+    }
+
+    /// Returns the first valid segment of `sequences`, and sets `failure` if it skips one. It finds the end of a long
+    /// run of invalid ones with a logarithmic number of requests.
+    async fn find_valid_segment(
+        &self,
+        cluster_id: ClusterId,
+        sequences: Range<u64>,
+        failure: &mut Option<Box<ArchiveError>>,
+    ) -> Result<Option<Segment>, ArchiveError> {
+        let (Range { start: mut low, end: mut high }, mut found) = (sequences.clone(), None);
+        while low < high {
+            let step = (low - sequences.start).saturating_sub(SKIPPED_SEGMENT_COUNT_MAX);
+            let sequence = (low + step).min(low.midpoint(high));
+            match self.read_segment(Some(cluster_id), sequence).await {
+                Err(error @ ArchiveError::InvalidSegment { .. }) => {
+                    (low, *failure) = (sequence + 1, Some(Box::new(error)));
+                }
+                result => (high, found) = (sequence, Some(result?)),
+            }
+        }
+        Ok(found)
     }
 
     /// Reads and checks one of the blocks of `segment`.

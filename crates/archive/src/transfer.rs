@@ -95,7 +95,7 @@ impl Archive {
         request: impl Fn() -> F,
     ) -> Result<T, ArchiveError> {
         #[cfg(feature = "io")]
-        if !self.is_directory() && tokio::runtime::Handle::try_current().is_ok() {
+        if self.is_retried() && tokio::runtime::Handle::try_current().is_ok() {
             return retry_read(request).await;
         }
         request().await

@@ -5,7 +5,7 @@ use std::pin::pin;
 use futures_util::TryStreamExt;
 use lanecast_protocol::{ClusterId, Position, StateDigest, StateMachine};
 
-use crate::{Archive, ArchiveError, Checkpoint, ObjectHash, Replay, ScanItem};
+use crate::{Archive, ArchiveError, ArchiveStart, Checkpoint, ObjectHash, Replay, ScanItem};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct VerifyOptions {
@@ -37,7 +37,8 @@ pub struct Verification {
 }
 
 /// Replays `archive` into the initial `state_machine`. `report_progress` gets the position after
-/// each block, and the last position to be replayed if that is known.
+/// each block, and the last position to be replayed if that is known. If a prune removes what it has yet to read, it
+/// begins again at the new start.
 pub async fn verify_archive(
     archive: &Archive,
     options: VerifyOptions,
@@ -45,11 +46,28 @@ pub async fn verify_archive(
     mut report_progress: impl FnMut(Position, Option<Position>),
 ) -> Result<Verification, ArchiveError> {
     let archive = &archive.bypass_page_cache();
+    let read_start = || archive.retry_request(|| archive.read_archive_start());
+    loop {
+        let start = read_start().await?;
+        match verify_from_start(archive, start, options, state_machine, &mut report_progress).await
+        {
+            Err(error) if error.is_invalid_object() && read_start().await? != start => {}
+            result => return result,
+        }
+    }
+}
+
+async fn verify_from_start(
+    archive: &Archive,
+    start: Option<ArchiveStart>,
+    options: VerifyOptions,
+    state_machine: &mut impl StateMachine,
+    mut report_progress: impl FnMut(Position, Option<Position>),
+) -> Result<Verification, ArchiveError> {
     let segment_count = archive.retry_request(|| archive.count_segments()).await?;
     let Some(last_sequence) = segment_count.checked_sub(1) else {
         return Err(ArchiveError::Setup("it has no segment".to_owned()));
     };
-    let start = archive.retry_request(|| archive.read_archive_start()).await?;
     let end = options.end_position.unwrap_or(Position(u64::MAX));
     if let Some(start) = start.filter(|start| end < start.position) {
         return Err(start.describe_pruned_position(Position(end.0.saturating_sub(1))));

@@ -1,7 +1,7 @@
 //! Executes requests on threads of their own, so that their sender never waits for the store.
 
 use std::io;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 
 use lanecast_protocol::ClusterId;
 use tokio::runtime::{Builder, Runtime};
@@ -18,6 +18,19 @@ struct Target {
     cluster_id: ClusterId,
     /// Each request tries to open the archive until one succeeds.
     archive: OnceCell<Archive>,
+    /// The argument of [`Archive::record_statement_revision`], while no call of it is running or has succeeded.
+    unrecorded_revision: Mutex<Option<u64>>,
+}
+
+impl Target {
+    async fn record_statement_revision(&self, archive: &Archive) {
+        let lock_revision =
+            || self.unrecorded_revision.lock().expect("no holder of the lock panics");
+        let Some(revision) = lock_revision().take() else { return };
+        if archive.record_statement_revision(revision).await.is_err() {
+            *lock_revision() = Some(revision);
+        }
+    }
 }
 
 /// The sender limits the number of its unanswered requests, and with it the queues here.
@@ -30,15 +43,25 @@ pub struct ArchiveWorker {
 }
 
 impl ArchiveWorker {
-    /// Starts the threads. An archive that cannot be opened fails requests, not this call.
-    pub fn spawn(url: &str, cluster_id: ClusterId) -> io::Result<ArchiveWorker> {
+    /// Starts the threads. An archive that cannot be opened fails requests, not this call. A replica that keeps
+    /// statements gives the revision of its cluster file.
+    pub fn spawn(
+        url: &str,
+        cluster_id: ClusterId,
+        statement_revision: Option<u64>,
+    ) -> io::Result<ArchiveWorker> {
         let runtime = Builder::new_multi_thread()
             .worker_threads(THREAD_COUNT)
             .max_blocking_threads(BLOCKING_THREAD_COUNT_MAX)
             .thread_name("archive")
             .enable_all()
             .build()?;
-        let target = Arc::new(Target { url: url.to_owned(), cluster_id, archive: OnceCell::new() });
+        let target = Arc::new(Target {
+            url: url.to_owned(),
+            cluster_id,
+            archive: OnceCell::new(),
+            unrecorded_revision: Mutex::new(statement_revision),
+        });
         let (reply_sender, replies) = mpsc::channel();
         Ok(ArchiveWorker { runtime: Some(runtime), target, reply_sender, replies })
     }
@@ -48,7 +71,10 @@ impl ArchiveWorker {
         self.runtime.as_ref().expect("the worker is not dropped").spawn(async move {
             let open_archive = || Archive::open_for_writing(&target.url, list_variables());
             let reply = match target.archive.get_or_try_init(open_archive).await {
-                Ok(archive) => archive.execute_request(target.cluster_id, request).await,
+                Ok(archive) => {
+                    target.record_statement_revision(archive).await;
+                    archive.execute_request(target.cluster_id, request).await
+                }
                 Err(error) => request.build_failure(error),
             };
             // The receiver is gone only while the runtime shuts down.

@@ -1,6 +1,6 @@
 //! The interface between a replica and what a state machine derives from history outside its snapshots.
 
-use std::io::Read;
+use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, SyncSender};
@@ -23,6 +23,14 @@ pub struct HistoryBatch {
 /// The position, the rule version and the state machine's bytes of a snapshot.
 pub type OpenSnapshot = (Position, RuleVersion, Box<dyn Read + Send>);
 
+/// Files of an index that the archive's checkpoints have.
+pub struct CheckpointFiles {
+    /// The name and the consecutive parts of each file.
+    pub files: Vec<(String, Vec<Bytes>)>,
+    /// The checkpoints have no further intact file for the requested positions from this one on.
+    pub start: Position,
+}
+
 /// What an index needs to fill its gaps. A request cancels the previous one of its kind.
 pub enum BackfillRequest {
     /// Asks for the other replicas whose `statements` key in the cluster file is `has_statements`, nearest first.
@@ -31,6 +39,11 @@ pub enum BackfillRequest {
     AskPeer { peer: NodeId, request: Vec<u8>, reply: Sender<Bytes> },
     /// Asks for each snapshot that the replica keeps.
     OpenSnapshots { reply: Sender<Vec<OpenSnapshot>> },
+    /// Asks for the last files that the archive's checkpoints have for `positions`. The replica drops `reply` if
+    /// there is none. An error means that it cannot tell now.
+    ReadCheckpointFiles { positions: Range<Position>, reply: Sender<io::Result<CheckpointFiles>> },
+    /// Asks in the same way for the state of the checkpoint from which to replay `positions`.
+    OpenCheckpoint { positions: Range<Position>, reply: Sender<io::Result<OpenSnapshot>> },
     /// Asks for the batches that hold the applied `positions`, in groups. The replica drops `groups`
     /// after the last one, or once it lacks the next batch or its results. It first sends an empty group
     /// if a silent peer may have those results.

@@ -84,7 +84,9 @@ pub use health::{
     ClockStamp, Degradation, DegradationCause, ElectionCause, HealthReport, NodeHealth,
     count_elections,
 };
-pub use history_index::{BackfillRequest, HistoryBatch, HistoryIndex, OpenSnapshot};
+pub use history_index::{
+    BackfillRequest, CheckpointFiles, HistoryBatch, HistoryIndex, OpenSnapshot,
+};
 pub use id_expiry::{IdExpiry, IdPolicies, IdPolicy};
 pub use id_key::{IdHasher, IdKey, IdLookup, IdRecord, PayloadHash};
 pub use id_query::*;

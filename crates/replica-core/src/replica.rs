@@ -10,6 +10,7 @@
 mod apply;
 mod archive_replay;
 mod base_snapshot;
+mod checkpoint_feed;
 mod confirmation;
 mod copy_replacement;
 mod cursor_copy;

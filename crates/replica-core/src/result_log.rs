@@ -130,6 +130,21 @@ impl ResultLog {
         Ok(None)
     }
 
+    /// Stores the missing blocks that are whole and valid in `bytes`, a copy of the log from `offset` on.
+    pub fn store_copied_blocks(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let first_index = offset.div_ceil(BLOCK_BYTES as u64);
+        let bytes = bytes.get((first_index * BLOCK_BYTES as u64 - offset) as usize..);
+        for (index, block) in (first_index..).zip(bytes.unwrap_or_default().as_chunks().0) {
+            if self.find_missing_blocks(index).is_some_and(|blocks| blocks.start == index)
+                && is_valid_block(block, index)
+            {
+                self.file.write_at(block, index * BLOCK_BYTES as u64)?;
+                self.record_filled_blocks(index..index + 1);
+            }
+        }
+        Ok(())
+    }
+
     /// Continues at `position`, where the log has `last_records` after `blocks.end` blocks. The
     /// file holds the blocks below `blocks.start`.
     pub fn restore_end(

@@ -142,7 +142,7 @@ pub fn run_replica<S: StateMachine>(
         })
         .map_err(ReplicaError::wrap_file_error(&directory))?;
     let mut checkpoint_loader =
-        CheckpointLoader::open(&config, node, &directory, state_machine.get_name())
+        CheckpointLoader::open(&config, &directory, state_machine.get_name())
             .map_err(ReplicaError::wrap_file_error(&directory))?;
     let store = SnapshotStore::open(Arc::new(SystemDisk), &directory, &config, Default::default())
         .map_err(ReplicaError::wrap_file_error(&directory))?;
@@ -172,7 +172,9 @@ pub fn run_replica<S: StateMachine>(
     replica.get_cursor_table().restore_cursors(cursor_file.load_cursors().unwrap_or_default());
     let cursor_writer = cursor_file.spawn_writer().map_err(ReplicaError::Thread)?;
     let archive_worker = (config.retention.get_archive_url())
-        .map(|url| ArchiveWorker::spawn(url, config.cluster_id))
+        .map(|url| {
+            ArchiveWorker::spawn(url, config.cluster_id, node.statements.then_some(config.revision))
+        })
         .transpose()
         .map_err(ReplicaError::Runtime)?;
     let executor = ReplicaExecutor {
@@ -330,7 +332,7 @@ impl<S: StateMachine> Executor<Replica<S>> for ReplicaExecutor {
         replica.take_disk_tasks().for_each(|task| self.snapshot_worker.submit_task(task));
         if let Some(worker) = &self.archive_worker {
             replica.take_archive_requests().for_each(|request| worker.submit_request(request));
-            if (self.checkpoint_loader.poll_request(&view.config, &self.node, replica))
+            if (self.checkpoint_loader.poll_request(&view.config, replica))
                 .map_err(|error| ReplicaError::wrap_file_error(&self.directory)(error))?
             {
                 return Err(ReplicaError::CheckpointRequested.into());

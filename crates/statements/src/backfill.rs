@@ -1,4 +1,5 @@
-//! The thread that fills gaps: it copies the segments and blocks of peers, and replays the order for the rest.
+//! The thread that fills gaps: it copies the segments and blocks of peers, imports those of the archive's
+//! checkpoints, and replays the order for the rest.
 
 use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind};
@@ -23,7 +24,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(3);
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Of the errors of two sources, returns the one whose source is more likely to have a gap's positions.
-fn select_less_conclusive(first: io::Error, second: io::Error) -> io::Error {
+pub(crate) fn select_less_conclusive(first: io::Error, second: io::Error) -> io::Error {
     std::cmp::min_by_key(first, second, |error| match error.kind() {
         ErrorKind::NotFound => 2,
         ErrorKind::TimedOut => 1,
@@ -100,7 +101,7 @@ impl Backfill {
     }
 
     /// Fails with [`ErrorKind::NotFound`] if every source has shown that it lacks the start of `gap`. If all have
-    /// but silent peers, fails with [`ErrorKind::TimedOut`].
+    /// but silent peers or an unreadable archive, fails with [`ErrorKind::TimedOut`].
     fn reduce_gap(
         &self,
         gap: &Range<Position>,
@@ -111,11 +112,15 @@ impl Backfill {
         if !self.is_unchanged(gap) {
             return Ok(());
         }
+        let import_outcome = self.import_checkpoints(gap);
+        if !self.is_unchanged(gap) {
+            return Ok(());
+        }
         let Err(error) = self.replay_gap(gap) else { return Ok(()) };
         if error.kind() == ErrorKind::NotFound {
             unreplayable_gaps.insert(gap.clone());
         }
-        let mut errors = Vec::from_iter(peer_outcome.err());
+        let mut errors = Vec::from_iter(peer_outcome.err().into_iter().chain(import_outcome.err()));
         if self.is_unchanged(gap) {
             // This node's cluster file may be from before a peer got `statements = true`.
             errors.extend(self.copy_from_peers(gap, false).err());

@@ -536,30 +536,20 @@ impl Catalog {
         self.insert_segment(&mut self.lock_state(), &temporary_path, segment)
     }
 
-    /// Adds and confirms the intact segment `bytes`, unless the others cover it. Requires that all others are confirmed.
-    pub fn import_segment(&self, name: SegmentName, bytes: &[u8]) -> io::Result<()> {
+    /// Adds the intact segment that consists of `parts`, unless the others cover it.
+    pub fn import_segment(&self, name: SegmentName, parts: &[impl AsRef<[u8]>]) -> io::Result<()> {
         self.check_free_space()?;
         let temporary_path = self.directory.join(BACKFILL_TEMPORARY_NAME);
-        let file = self.disk.open_file(&temporary_path, OpenMode::Create)?;
-        file.write_at(bytes, 0)?;
+        let (file, mut offset) = (self.disk.open_file(&temporary_path, OpenMode::Create)?, 0);
+        for part in parts.iter().map(AsRef::as_ref) {
+            file.write_at(part, offset)?;
+            file.start_writeback(offset, part.len() as u64)?;
+            offset += part.len() as u64;
+        }
         file.sync()?;
         let footer = SegmentFile::open(file, self.cluster_id, name.first_position)?.footer;
-        let (end, mut state) = (footer.extent.end_position, self.lock_state());
-        state.confirmation.confirmed_end = state.confirmation.confirmed_end.max(end);
-        self.insert_segment(&mut state, &temporary_path, (name, end, FileState::Intact))
-    }
-
-    /// Writes the confirmation with at least `trimmed_end`.
-    pub fn flush_confirmation(&self, trimmed_end: Position) -> io::Result<()> {
-        let mut state = self.lock_state();
-        state.confirmation.trimmed_end = state.confirmation.trimmed_end.max(trimmed_end);
-        state.confirmation.write_file(&*self.disk, &self.directory, self.cluster_id)?;
-        state.stored_confirmation = Some(state.confirmation);
-        Ok(())
-    }
-
-    pub fn covers_segment(&self, name: SegmentName, end_position: Position) -> bool {
-        self.lock_state().coverage.covers_segment(name, end_position)
+        let segment = (name, footer.extent.end_position, FileState::Intact);
+        self.insert_segment(&mut self.lock_state(), &temporary_path, segment)
     }
 
     /// Renames the synced file at `temporary_path`, or removes it if the other segments cover it.

@@ -37,7 +37,6 @@ mod verification;
 mod version_check;
 mod workers;
 
-pub use import::SegmentImport;
 pub use state_machine::{StatementLedger, StatementOptions};
 pub use verification::{VerificationQuery, VerificationStatus};
 pub use version_check::check_statement_versions;

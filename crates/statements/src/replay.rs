@@ -1,45 +1,76 @@
 //! Rebuilds the statements of a gap from a snapshot of the ledger and the order after it.
 
 use std::io::{self, ErrorKind, Read};
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::mpsc::{Receiver, channel, sync_channel};
 use std::time::Duration;
 
 use lanecast_ledger::Ledger;
 use lanecast_protocol::{
-    BackfillRequest, Batch, HistoryBatch, Position, RuleVersion, StateMachine, apply_ordered_batch,
+    BackfillRequest, Batch, HistoryBatch, OpenSnapshot, Position, RuleVersion, StateMachine,
+    apply_ordered_batch,
 };
 
-use crate::backfill::Backfill;
+use crate::backfill::{Backfill, select_less_conclusive};
 use crate::balances::Balances;
 use crate::indexer::Indexer;
 
 /// The groups of batches, of about 1 MiB each, that wait for this thread.
 const QUEUED_GROUP_COUNT: usize = 8;
 
+/// A position, and the ledger there unless it is empty.
+type ReplayStart = (Position, Option<(RuleVersion, Box<dyn Read + Send>)>);
+
+fn convert_snapshot((position, version, state): OpenSnapshot) -> ReplayStart {
+    (position, Some((version, state)))
+}
+
 impl Backfill {
-    /// Tries the replica's snapshots at or before `gap`, newest first, the empty ledger, and then the snapshots
-    /// within `gap`. Fails with [`ErrorKind::NotFound`] if the order can be read from none of them.
+    /// Tries the replica's snapshots at or before `gap`, newest first. It then tries the nearest of the archive's
+    /// checkpoints, the empty ledger, and the states within `gap`. Fails with [`ErrorKind::NotFound`] if the order can
+    /// be read from none of them.
     pub fn replay_gap(&self, gap: &Range<Position>) -> io::Result<()> {
         let (reply, receiver) = channel();
         self.requests.send(BackfillRequest::OpenSnapshots { reply }).ok();
         let snapshots = self.receive_reply(&receiver, Duration::MAX)?.into_iter();
         let snapshots = snapshots.filter(|&(start, ..)| Position(0) < start && start < gap.end);
-        let mut starts = Vec::from_iter(
-            snapshots.map(|(start, version, state)| (start, Some((version, state)))),
-        );
-        starts.push((Position(0), None));
+        let (earlier, mut others): (Vec<_>, Vec<_>) =
+            snapshots.map(convert_snapshot).partition(|&(start, _)| start <= gap.start);
+        if let ControlFlow::Break(outcome) = self.replay_from_nearest(earlier, gap) {
+            return outcome;
+        }
+        let (reply, receiver) = channel();
+        self.requests.send(BackfillRequest::OpenCheckpoint { positions: gap.clone(), reply }).ok();
+        let checkpoint = self.receive_reply(&receiver, Duration::MAX).flatten();
+        let error = checkpoint.map(|state| others.push(convert_snapshot(state))).err();
+        others.push((Position(0), None));
+        match self.replay_from_nearest(others, gap) {
+            ControlFlow::Break(outcome) => outcome,
+            ControlFlow::Continue(last_error) => last_error
+                .into_iter()
+                .chain(error)
+                .reduce(select_less_conclusive)
+                .map_or(Ok(()), Err),
+        }
+    }
+
+    /// Continues with the last error if the order can be read from none of `starts`.
+    fn replay_from_nearest(
+        &self,
+        mut starts: Vec<ReplayStart>,
+        gap: &Range<Position>,
+    ) -> ControlFlow<io::Result<()>, Option<io::Error>> {
         starts.sort_by_key(|&(start, _)| (start > gap.start, start.0.abs_diff(gap.start.0)));
-        let mut outcome = Ok(());
+        let mut last_error = None;
         for (start, state) in starts {
-            outcome = self.replay_order(start, state, gap);
-            if !outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)
-                || !self.is_unchanged(gap)
-            {
-                break;
+            match self.replay_order(start, state, gap) {
+                Err(error) if error.kind() == ErrorKind::NotFound && self.is_unchanged(gap) => {
+                    last_error = Some(error);
+                }
+                outcome => return ControlFlow::Break(outcome),
             }
         }
-        outcome
+        ControlFlow::Continue(last_error)
     }
 
     /// Indexes `gap` as far as the replica can read the order from `start`, the position of `state`.

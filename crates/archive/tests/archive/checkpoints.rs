@@ -309,3 +309,162 @@ async fn object_of_a_later_release_is_not_reported_as_damaged() {
         fs::write(path, original).unwrap();
     }
 }
+
+async fn query_checkpoints(test: &TestArchive, query: CheckpointQuery) -> CheckpointAnswer {
+    test.archive.query_checkpoints(test.head.as_ref().unwrap(), "ledger", query).await.unwrap()
+}
+
+#[tokio::test]
+async fn state_for_a_replay_is_the_nearest_one_that_is_intact_and_unpruned() {
+    let (test, checkpoints) = create_archive().await;
+    let find_position = async |start, end| {
+        let query = CheckpointQuery::StateForPositions(Position(start)..Position(end));
+        match query_checkpoints(&test, query).await.data {
+            Some(CheckpointData::State { checkpoint, .. }) => Some(checkpoint.position.0),
+            _ => None,
+        }
+    };
+    assert_eq!([find_position(80, 90).await, find_position(47, 90).await], [Some(72), Some(24)]);
+    test.archive.prune_history(CLUSTER_ID, false, |found| found.number <= 1).await.unwrap();
+    assert_eq!([find_position(30, 90).await, find_position(30, 48).await], [Some(48), None]);
+    fs::write(test.get_path(&checkpoints[2].parts[0].format_name()), "damaged").unwrap();
+    assert_eq!(find_position(80, 90).await, Some(48));
+}
+
+#[tokio::test]
+async fn query_gives_the_intact_statements_and_results_of_its_range() {
+    let (test, _) = create_archive().await;
+    let mut checkpoint =
+        Checkpoint { result_block_count: 3, ..upload_checkpoint(&test.archive).await };
+    let build_kind =
+        |position: u64| PartKind::Statements { file_name: format!("{position:020}.full") };
+    let kinds = [PartKind::Results, PartKind::Results, PartKind::Results].into_iter();
+    for (index, kind) in kinds.chain([72, 80, 80, 90, 100].map(build_kind)).enumerate() {
+        let bytes = vec![index as u8 + 10; 4];
+        checkpoint.parts.push(Part::new(checkpoint.number, kind, &bytes));
+        test.archive.write_part(checkpoint.parts.last().unwrap(), bytes.into()).await.unwrap();
+    }
+    test.archive.commit_checkpoint(CLUSTER_ID, &checkpoint).await.unwrap();
+    for index in [4, 9] {
+        fs::write(test.get_path(&checkpoint.parts[index].format_name()), "damaged").unwrap();
+    }
+
+    let answer =
+        query_checkpoints(&test, CheckpointQuery::Statements(Position(85)..Position(100))).await;
+    let Some(CheckpointData::Statements { files, start }) = answer.data else {
+        panic!("{answer:?}")
+    };
+    let parts = vec![vec![14; 4].into(), vec![15; 4].into()];
+    assert_eq!((files, start), (vec![(format!("{:020}.full", 80), parts)], Position(80)));
+    assert_eq!(answer.damage.len(), 1);
+    let answer =
+        query_checkpoints(&test, CheckpointQuery::Statements(Position(0)..Position(72))).await;
+    assert!(answer.data.is_none());
+
+    let answer =
+        query_checkpoints(&test, CheckpointQuery::Results { blocks: 1..3, block_bytes: 4 }).await;
+    let Some(CheckpointData::Results { offset, bytes }) = answer.data else { panic!("{answer:?}") };
+    assert_eq!((offset, bytes), (4, vec![0, 0, 0, 0, 12, 12, 12, 12]));
+}
+
+#[tokio::test]
+async fn earlier_cluster_file_without_statements_still_requires_them() {
+    let test = TestArchive::create(CLUSTER_ID, 1).await;
+    test.archive.record_statement_revision(3).await.unwrap();
+    for (revision, expected) in [(2, true), (4, false)] {
+        let config = ClusterConfig { revision, ..build_config() };
+        assert_eq!(test.archive.requires_statements(&config).await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn writer_from_before_a_rollback_cannot_create_its_next_segment() {
+    for is_write_early in [false, true] {
+        let (test, _) = create_archive().await;
+        let (archive, stale) = (&test.archive, test.build_idle_segment(1000));
+        roll_back(archive, Position(30)).await.unwrap();
+        let restore_segment = archive.read_head(CLUSTER_ID, None).await.unwrap().unwrap();
+        if is_write_early {
+            fs::write(test.get_segment_path(stale.sequence), stale.encode()).unwrap();
+        }
+        let head = archive.fence_discarded_writers(&restore_segment).await.unwrap();
+        // The conditional write of the next segment finds its number in use.
+        assert!(head.sequence >= stale.sequence + u64::from(is_write_early));
+        assert_eq!(
+            head.contents,
+            SegmentContents { blocks: Vec::new(), ..restore_segment.contents.clone() }
+        );
+        let verification = verify(archive, false).await.unwrap();
+        assert_eq!((verification.position, verification.segment_hash), (Position(30), head.hash));
+    }
+}
+
+#[tokio::test]
+async fn missing_manifest_of_a_pruned_archive_is_named() {
+    let (test, _) = create_archive().await;
+    let prune = || test.archive.prune_history(CLUSTER_ID, false, |_| true);
+    prune().await.unwrap();
+    fs::remove_file(test.get_path(&format!("checkpoints/manifests/{:020}", 2))).unwrap();
+    for result in [prune().await.map(drop), verify(&test.archive, false).await.map(drop)] {
+        assert!(
+            matches!(result, Err(ArchiveError::InvalidCheckpoint { number: 2, .. })),
+            "{result:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn prune_removes_the_staged_files_before_the_start() {
+    let (test, checkpoints) = create_archive().await;
+    let names = [
+        checkpoints[0].parts[1].format_name(),
+        format!("blocks/{:020}-00", 6),
+        format!("segments/{:020}", 1),
+        format!("segments/{:020}", 9),
+    ];
+    let paths = names.map(|name| test.get_path(&format!("{name}#1")));
+    paths.iter().for_each(|path| fs::write(path, "partial").unwrap());
+    test.archive.prune_history(CLUSTER_ID, false, |_| true).await.unwrap();
+    assert_eq!(paths.map(|path| path.exists()), [false, false, false, true]);
+    verify(&test.archive, false).await.unwrap();
+}
+
+#[tokio::test]
+async fn verification_continues_at_the_start_that_a_concurrent_prune_sets() {
+    let (mut test, _) = create_archive().await;
+    // More than a scan reads ahead.
+    for _ in 0..60 {
+        test.append_segment(|_| {}, |_| {}).await;
+    }
+    let checkpoint = upload_checkpoint(&test.archive).await;
+    test.archive.commit_checkpoint(CLUSTER_ID, &checkpoint).await.unwrap();
+    let mut pruner = Some(test.archive.clone());
+    let prune_once = |_, _| {
+        let Some(archive) = pruner.take() else { return };
+        let prune = move || {
+            let runtime = tokio::runtime::Runtime::new().unwrap();
+            runtime.block_on(archive.prune_history(CLUSTER_ID, false, |_| true)).unwrap();
+        };
+        std::thread::spawn(prune).join().unwrap();
+    };
+    let (options, mut ledger) = (VerifyOptions::default(), Ledger::default());
+    let verification = verify_archive(&test.archive, options, &mut ledger, prune_once).await;
+    assert_eq!(verification.unwrap().start_position, checkpoint.position);
+}
+
+#[tokio::test]
+async fn long_run_of_missing_segments_hides_only_its_own_positions() {
+    let test = TestArchive::create(CLUSTER_ID, 70).await;
+    (3..50).for_each(|sequence| fs::remove_file(test.get_segment_path(sequence)).unwrap());
+    let head = test.head.clone().unwrap();
+    for sequence in 0..70 {
+        let position = Position(sequence * SEGMENT_POSITION_COUNT);
+        match test.archive.find_segment(position, &head, head.clone()).await {
+            Ok(segment) => assert_eq!(segment.sequence, sequence),
+            Err(ArchiveError::InvalidRange { end, .. }) if (3..50).contains(&sequence) => {
+                assert_eq!(end.0, 50 * SEGMENT_POSITION_COUNT)
+            }
+            Err(error) => panic!("sequence={sequence}: {error}"),
+        }
+    }
+}

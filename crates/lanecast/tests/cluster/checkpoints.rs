@@ -1,5 +1,6 @@
 //! `lanecast archive checkpoint` and `prune`, and the restores and replicas that start from a checkpoint.
 
+mod damage;
 mod faults;
 mod statements;
 
@@ -212,4 +213,22 @@ async fn restore_to_a_position_forgets_exactly_the_later_ids() {
     start_stopped_nodes(&mut cluster).await;
     cluster.assert_deduplication(&calls, &build_client_options()).await;
     cluster.verify_order(&calls).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_to_the_last_position_drops_a_later_id_policy() {
+    let mut cluster = start_cluster().await;
+    run_business_day(&cluster, 1).await;
+    let end = archive_whole_order(&cluster).await;
+    cluster.run_operation(expiry::POLICY_COMMAND).await;
+    let config = cluster.get_config().clone();
+    let archive = Archive::open(config.retention.get_archive_url().unwrap(), []).unwrap();
+    let has_policy = async || {
+        let head = archive.read_head(config.cluster_id, None).await.unwrap().unwrap();
+        !head.contents.id_expiry.is_empty()
+    };
+    wait_until("the archive has the policy", async || has_policy().await).await;
+    wipe_all_nodes(&mut cluster);
+    cluster.run_operation(&format!("{NEW_EPOCH} --to-position {}", end.0 - 1)).await;
+    assert!(!has_policy().await);
 }

@@ -137,7 +137,8 @@ async fn remove_replicas(cluster: &TestCluster, address: &str) {
     cluster
         .run_operation(&format!("node add new --region west --roles replica --address {address}"))
         .await;
-    cluster.run_operation("node remove replica-west-1").await;
+    cluster.assert_refused_operation("node remove replica-west-1", "new: does not answer").await;
+    cluster.run_operation("node remove replica-west-1 --reduce-redundancy").await;
     cluster
         .assert_refused_operation("node remove replica-central-1", "fewer than 3 replicas")
         .await;

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use lanecast_archive::{ArchiveError, ArchiveRequest, ArchivedBatch, BlockContents, Segment};
+use lanecast_archive::{
+    ArchiveError, ArchiveRequest, ArchivedBatch, BlockContents, CheckpointQuery, Segment,
+};
 use lanecast_protocol::{ClusterConfig, OrderPoint, Position};
 
 use crate::stream::StreamCursor;
@@ -90,6 +92,24 @@ impl ArchiveLink {
         let (request_id, hint) = (self.last_request_id, hint.unwrap_or_else(|| head.clone()));
         self.requests.push(ArchiveRequest::ReadBlock { request_id, position, head, hint });
         Some(request_id)
+    }
+
+    /// Returns the ID of a new request that answers `query` from the checkpoints through `head`.
+    pub fn request_checkpoints(
+        &mut self,
+        head: Arc<Segment>,
+        state_machine: &str,
+        query: CheckpointQuery,
+    ) -> u64 {
+        self.last_request_id += 1;
+        let (request_id, state_machine) = (self.last_request_id, state_machine.to_owned());
+        self.requests.push(ArchiveRequest::QueryCheckpoints {
+            request_id,
+            head,
+            state_machine,
+            query,
+        });
+        request_id
     }
 
     /// Fails if `block` is beyond the verified head, and a restore since its segment's epoch may have assigned

@@ -5,6 +5,7 @@
 //! A writer starts only from a verified head, and repeats the requests that the store fails.
 
 mod block_checker;
+mod checkpoint_reader;
 mod failover;
 mod link;
 mod peer_heads;
@@ -32,6 +33,7 @@ use crate::confirmer::Confirmer;
 use crate::history::{HistoryReader, HistorySource};
 use crate::stream::OrderedStream;
 use block_checker::BlockChecker;
+pub(crate) use checkpoint_reader::{CheckpointOutcome, CheckpointReader};
 use failover::{Failover, compute_rank};
 pub(crate) use link::ArchiveLink;
 use peer_heads::PeerHeads;

@@ -307,6 +307,15 @@ impl<S: StateMachine> Replica<S> {
             // The snapshot has survived the last restore, and so have the positions that were indexed with it.
             self.confirm_indexed_positions(self.get_index_start());
         }
+        if let Some(stored) = &self.standing_service.stored
+            && !self.index_service.is_open
+            && self.state.get_position() == Position(0)
+        {
+            // Without a snapshot, only the standing vouches for an index that has lost its own confirmation.
+            let lost_position = self.config.find_first_reassigned_position(stored.epoch);
+            let limits = stored.index_detach_position.into_iter().chain(lost_position);
+            self.confirm_indexed_positions(limits.fold(stored.confirmed_position, Ord::min));
+        }
         self.comparator.standing.epoch = self.config.get_epoch();
         if self.state.state_machine.get_history_index().is_none() {
             self.record_detached_index(self.state.get_position());

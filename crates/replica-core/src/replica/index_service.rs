@@ -15,6 +15,7 @@ use lanecast_protocol::{
 };
 
 use super::Replica;
+use super::checkpoint_feed::CheckpointFeed;
 use crate::result_log::BatchResults;
 use crate::snapshot::send_to_peer;
 use crate::tails::RepairScan;
@@ -65,6 +66,7 @@ pub(super) struct IndexService {
     /// The index bounds their number.
     pending_answers: Vec<(PeerRequest, DeferredAnswer)>,
     feed: Option<HistoryFeed>,
+    pub checkpoint_feed: Option<CheckpointFeed>,
     /// The index's answer at the last poll, for the status.
     pub is_backfill_pending: bool,
 }
@@ -218,6 +220,14 @@ impl<S: StateMachine> Replica<S> {
                 });
                 reply.send(snapshots.collect()).ok();
             }
+            Some(BackfillRequest::ReadCheckpointFiles { positions, reply }) => {
+                self.index_service.checkpoint_feed =
+                    Some(CheckpointFeed::request_files(positions, reply));
+            }
+            Some(BackfillRequest::OpenCheckpoint { positions, reply }) => {
+                self.index_service.checkpoint_feed =
+                    Some(CheckpointFeed::request_state(positions, reply));
+            }
             Some(BackfillRequest::ReadHistory { positions, groups }) => {
                 self.close_history_feed(outbox);
                 let start = (self.list_replay_starts())
@@ -235,6 +245,14 @@ impl<S: StateMachine> Replica<S> {
                 });
             }
             None => {}
+        }
+        if let Some(mut feed) = self.index_service.checkpoint_feed.take() {
+            let link = self.archiver.as_mut().map(|archiver| &mut archiver.link);
+            match feed.reader.poll_outcome(link, &self.config, self.state.state_machine.get_name())
+            {
+                Some(outcome) => feed.send_reply(outcome),
+                None => self.index_service.checkpoint_feed = Some(feed),
+            }
         }
     }
 

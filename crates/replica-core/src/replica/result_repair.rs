@@ -1,26 +1,41 @@
-//! Recomputes the missing results that no peer has, by applying the order to a second state that starts at a
-//! snapshot or at position 0.
+//! Regains the missing results that no peer has. It copies them from the archive's checkpoints, or applies the order
+//! to a second state that starts at a snapshot, at a checkpoint or at position 0.
 
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
+use lanecast_archive::{CheckpointData, CheckpointQuery};
 use lanecast_protocol::{
     HistoryPolicy, Outbox, Position, Round, SnapshotManifest, StateMachine, Timestamp,
 };
 
 use super::Replica;
 use crate::applied_state::{apply_and_log_batch, restore_state};
-use crate::result_log::ResultLog;
+use crate::archiver::CheckpointReader;
+use crate::result_log::{BLOCK_BYTES, ResultLog};
+use crate::snapshot::describe_checkpoint;
 use crate::tails::RepairScan;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
+enum RepairSource {
+    /// A replay from a snapshot of this replica.
+    Snapshot(Box<SnapshotManifest>),
+    /// It becomes `CheckpointState`, or the query for further blocks.
+    Checkpoints(CheckpointQuery),
+    /// A replay from this state.
+    CheckpointState(Box<SnapshotManifest>, Vec<u8>),
+    /// A replay from position 0.
+    InitialState,
+}
+
 #[derive(Default)]
 pub(super) struct ResultRepair {
-    /// The starts that the present attempt has left, in reverse order. `None` is position 0. The last one is that of
-    /// `TailSet::result_scan`.
-    starts: Vec<Option<SnapshotManifest>>,
+    /// The sources that the present attempt has left, in reverse order. The last one is that of
+    /// `TailSet::result_scan` or of `checkpoint_reader`.
+    sources: Vec<RepairSource>,
+    pub checkpoint_reader: Option<CheckpointReader>,
     /// The second state and its results, once that scan has read a batch.
     replay: Option<(Box<dyn StateMachine>, ResultLog)>,
     next_attempt: Timestamp,
@@ -28,6 +43,10 @@ pub(super) struct ResultRepair {
     attempted_blocks: Vec<Range<u64>>,
     /// Those of the last attempt that has failed.
     failed_blocks: Vec<Range<u64>>,
+}
+
+fn build_copy_query(blocks: Range<u64>) -> CheckpointQuery {
+    CheckpointQuery::Results { blocks, block_bytes: BLOCK_BYTES as u64 }
 }
 
 impl<S: StateMachine> Replica<S> {
@@ -68,9 +87,14 @@ impl<S: StateMachine> Replica<S> {
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> io::Result<()> {
-        if self.tails.result_scan.is_none() {
-            self.start_result_scan(now);
-            return Ok(());
+        if self.result_repair.checkpoint_reader.is_none() && self.tails.result_scan.is_none() {
+            self.open_repair_source(now);
+            if self.result_repair.checkpoint_reader.is_none() {
+                return Ok(());
+            }
+        }
+        if self.result_repair.checkpoint_reader.is_some() {
+            return self.poll_checkpoint_source(now);
         }
         let failure = self.replay_results()?.err();
         let (repair, own_log) = (&mut self.result_repair, &self.state.result_log);
@@ -79,42 +103,90 @@ impl<S: StateMachine> Replica<S> {
             return Ok(());
         }
         self.tails.result_scan.take().into_iter().for_each(|scan| scan.close(outbox));
+        self.close_repair_source(now, failure);
+        Ok(())
+    }
+
+    fn close_repair_source(&mut self, now: Timestamp, failure: Option<String>) {
+        let repair = &mut self.result_repair;
         repair.replay = None;
-        repair.starts.pop();
-        if own_log.list_missing_blocks() != repair.attempted_blocks {
-            (repair.starts, repair.next_attempt) = (Vec::new(), now);
-        } else if repair.starts.is_empty() {
+        repair.sources.pop();
+        if self.state.result_log.list_missing_blocks() != repair.attempted_blocks {
+            (repair.sources, repair.next_attempt) = (Vec::new(), now);
+        } else if repair.sources.is_empty() {
             if repair.failed_blocks != repair.attempted_blocks {
                 tracing::error!(cause = failure, "cannot recompute the missing results");
             }
             repair.failed_blocks.clone_from(&repair.attempted_blocks);
             repair.next_attempt = now + RETRY_INTERVAL;
         }
-        Ok(())
     }
 
-    /// An attempt tries the snapshots before the first missing block, newest first, position 0, and then the later
-    /// snapshots that precede a missing block.
-    fn start_result_scan(&mut self, now: Timestamp) {
+    /// An attempt tries the snapshots before the first missing block, newest first, the checkpoints' results and
+    /// states, position 0, and then the later snapshots that precede a missing block.
+    fn open_repair_source(&mut self, now: Timestamp) {
         let missing = self.state.result_log.list_missing_blocks();
-        if self.result_repair.starts.is_empty()
+        if self.result_repair.sources.is_empty()
             && (now >= self.result_repair.next_attempt || !self.is_result_repair_exhausted())
             && self.snapshots.backfill.is_exhausted(now)
             && let (Some(first), Some(last)) = (missing.first(), missing.last())
         {
             let (earlier, later): (Vec<_>, Vec<_>) = (self.list_replay_starts())
                 .filter(|manifest| manifest.result_block_count < last.end)
-                .cloned()
+                .map(|manifest| Box::new(manifest.clone()))
                 .partition(|manifest| manifest.result_block_count <= first.start);
-            let later = later.into_iter().rev().map(Some);
-            self.result_repair.starts =
-                later.chain([None]).chain(earlier.into_iter().map(Some)).collect();
+            let blocks = first.start..last.end;
+            let queries =
+                [CheckpointQuery::StateForResults(blocks.clone()), build_copy_query(blocks)];
+            let queries = queries.into_iter().filter(|_| self.archiver.is_some());
+            self.result_repair.sources = (later.into_iter().rev().map(RepairSource::Snapshot))
+                .chain([RepairSource::InitialState])
+                .chain(queries.map(RepairSource::Checkpoints))
+                .chain(earlier.into_iter().map(RepairSource::Snapshot))
+                .collect();
             self.result_repair.attempted_blocks = missing.to_vec();
         }
-        self.tails.result_scan = self.result_repair.starts.last().map(|start| match start {
-            Some(manifest) => RepairScan::from_cursor(manifest.into()),
-            None => RepairScan::new(Position(0)),
-        });
+        match self.result_repair.sources.last() {
+            Some(RepairSource::Snapshot(manifest) | RepairSource::CheckpointState(manifest, _)) => {
+                self.tails.result_scan = Some(RepairScan::from_cursor((&**manifest).into()));
+            }
+            Some(RepairSource::InitialState) => {
+                self.tails.result_scan = Some(RepairScan::new(Position(0)));
+            }
+            Some(RepairSource::Checkpoints(query)) => {
+                self.result_repair.checkpoint_reader = Some(CheckpointReader::new(query.clone()));
+            }
+            None => {}
+        }
+    }
+
+    fn poll_checkpoint_source(&mut self, now: Timestamp) -> io::Result<()> {
+        let reader = self.result_repair.checkpoint_reader.as_mut().expect("the source has one");
+        let link = self.archiver.as_mut().map(|archiver| &mut archiver.link);
+        let name = self.state.state_machine.get_name();
+        let Some(outcome) = reader.poll_outcome(link, &self.config, name) else { return Ok(()) };
+        self.result_repair.checkpoint_reader = None;
+        let (failure, log) = (outcome.as_ref().err().cloned(), &mut self.state.result_log);
+        let next_source = match outcome {
+            Ok(Some(CheckpointData::Results { offset, bytes })) => {
+                log.store_copied_blocks(offset, &bytes)?;
+                let next =
+                    log.find_missing_blocks((offset + bytes.len() as u64) / BLOCK_BYTES as u64);
+                next.map(|next| {
+                    RepairSource::Checkpoints(build_copy_query(next.start..log.get_block_count()))
+                })
+            }
+            Ok(Some(CheckpointData::State { checkpoint, segment, bytes })) => {
+                let manifest = Box::new(describe_checkpoint(&checkpoint, &segment));
+                Some(RepairSource::CheckpointState(manifest, bytes))
+            }
+            _ => None,
+        };
+        match next_source.zip(self.result_repair.sources.last_mut()) {
+            Some((next_source, source)) => *source = next_source,
+            None => self.close_repair_source(now, failure),
+        }
+        Ok(())
     }
 
     /// Applies the batches that the scan has read. The inner error is the reason why it cannot continue.
@@ -152,9 +224,17 @@ impl<S: StateMachine> Replica<S> {
             .ok_or_else(|| io::Error::other("the state machine has no create_initial_state"))?;
         state_machine.set_rule_version(self.state.initial_rule_version);
         let (mut log, mut position) = (self.state.result_log.create_recomputed_log(), Position(0));
-        if let Some(Some(manifest)) = self.result_repair.starts.last() {
-            let input = &mut self.snapshots.state_files.open_reader(manifest)?;
-            restore_state(&mut *state_machine, manifest, input)?;
+        let start: Option<(_, Box<dyn io::Read>)> = match self.result_repair.sources.last() {
+            Some(RepairSource::Snapshot(manifest)) => {
+                Some((manifest, self.snapshots.state_files.open_reader(manifest)?))
+            }
+            Some(RepairSource::CheckpointState(manifest, bytes)) => {
+                Some((manifest, Box::new(&bytes[..])))
+            }
+            _ => None,
+        };
+        if let Some((manifest, mut input)) = start {
+            restore_state(&mut *state_machine, manifest, &mut input)?;
             let block_count = manifest.result_block_count;
             position = manifest.order_point.position;
             log.restore_end(position, block_count..block_count, &manifest.last_result_records);

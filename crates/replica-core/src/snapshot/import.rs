@@ -3,6 +3,7 @@
 use std::io;
 use std::path::Path;
 
+use lanecast_archive::{Checkpoint, Segment};
 use lanecast_protocol::{CommitTime, Position, ResultCode, SnapshotManifest};
 use lanecast_storage::disk::{Disk, MemoryDisk, OpenMode};
 
@@ -53,6 +54,23 @@ impl ResultRecorder {
     }
 }
 
+/// Returns the manifest of a snapshot at `checkpoint`, whose segment is `segment`. It describes no chunks.
+pub(crate) fn describe_checkpoint(checkpoint: &Checkpoint, segment: &Segment) -> SnapshotManifest {
+    SnapshotManifest {
+        state_machine: checkpoint.state_machine.clone(),
+        order_point: segment.contents.end.order_point,
+        entries: segment.contents.end.entries.clone(),
+        chain_hash: checkpoint.chain_hash,
+        state_digest: checkpoint.state_digest,
+        result_block_count: checkpoint.result_block_count,
+        last_result_records: checkpoint.last_result_records.clone(),
+        state_bytes: 0,
+        chunk_bytes: 0,
+        content_checksum: 0,
+        rule_version: checkpoint.rule_version,
+    }
+}
+
 /// Writes a snapshot and its results into the directory of a stopped replica. It counts only after `commit_snapshot`.
 pub struct SnapshotImport {
     store: SnapshotStore,
@@ -60,16 +78,26 @@ pub struct SnapshotImport {
     manifest: SnapshotManifest,
     unwritten_state: Vec<u8>,
     result_bytes: u64,
+    /// The offset of the first bytes of the result log that were skipped.
+    first_skipped_offset: Option<u64>,
 }
 
 impl SnapshotImport {
-    /// Ignores the fields of `manifest` that describe the chunks.
-    pub fn new(store: SnapshotStore, manifest: SnapshotManifest) -> io::Result<SnapshotImport> {
+    /// Starts the snapshot of `checkpoint`, whose segment is `segment`.
+    pub fn new(
+        store: SnapshotStore,
+        checkpoint: &Checkpoint,
+        segment: &Segment,
+    ) -> io::Result<SnapshotImport> {
         let chunk_bytes = store.options.chunk_bytes;
-        let manifest =
-            SnapshotManifest { state_bytes: 0, content_checksum: 0, chunk_bytes, ..manifest };
-        let mut import =
-            SnapshotImport { store, manifest, unwritten_state: Vec::new(), result_bytes: 0 };
+        let manifest = SnapshotManifest { chunk_bytes, ..describe_checkpoint(checkpoint, segment) };
+        let mut import = SnapshotImport {
+            store,
+            manifest,
+            unwritten_state: Vec::new(),
+            result_bytes: 0,
+            first_skipped_offset: None,
+        };
         import.execute_task(DiskTask::CreateState(import.manifest.get_round()))?;
         Ok(import)
     }
@@ -89,18 +117,26 @@ impl SnapshotImport {
         Ok(())
     }
 
+    /// Leaves the blocks with the next `byte_count` bytes of the result log missing.
+    pub fn skip_results(&mut self, byte_count: usize) -> io::Result<()> {
+        self.first_skipped_offset.get_or_insert(self.result_bytes);
+        // The file may have valid blocks of another order there.
+        self.write_results(&vec![0; byte_count])
+    }
+
     /// Replaces all other snapshots by this one. Requires that it is of the order of `epoch`, and that independent processes
-    /// have computed it. Unless `is_index_confirmed`, the history index keeps only its confirmed positions.
-    pub fn commit_snapshot(mut self, epoch: u64, is_index_confirmed: bool) -> io::Result<()> {
+    /// have computed it. The history index keeps its confirmed positions.
+    pub fn commit_snapshot(mut self, epoch: u64) -> io::Result<()> {
         self.write_chunks(self.unwritten_state.len())?;
-        let (manifest, complete_block_count) =
-            (self.manifest.clone(), self.manifest.result_block_count);
-        if self.result_bytes != complete_block_count * BLOCK_BYTES as u64 {
+        let (manifest, block_count) = (self.manifest.clone(), self.manifest.result_block_count);
+        if self.result_bytes != block_count * BLOCK_BYTES as u64 {
             return Err(io::Error::other(format!(
-                "result_bytes={} are not result_block_count={complete_block_count} blocks",
+                "result_bytes={} are not result_block_count={block_count} blocks",
                 self.result_bytes
             )));
         }
+        let complete_block_count =
+            self.first_skipped_offset.unwrap_or(self.result_bytes) / BLOCK_BYTES as u64;
         let (samples, confirmed_position) =
             (vec![manifest.to_sample()], manifest.order_point.position);
         self.store.retain_snapshots(&[manifest.get_round()])?;
@@ -108,11 +144,10 @@ impl SnapshotImport {
         self.execute_task(DiskTask::Commit(snapshot, samples))?;
         // It follows the manifest, so that it never vouches for an earlier snapshot.
         let standing_file = &mut self.store.standing_file;
-        let index_detach_position = (!is_index_confirmed).then_some(Position(0));
         standing_file.store_standing(Standing {
             epoch,
             confirmed_position,
-            index_detach_position,
+            index_detach_position: Some(Position(0)),
             ..Standing::default()
         });
         standing_file.flush_standing()

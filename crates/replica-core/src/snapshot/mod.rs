@@ -25,6 +25,7 @@ use lanecast_protocol::{
 };
 
 pub(crate) use cost::Lag;
+pub(crate) use import::describe_checkpoint;
 pub use import::{ResultRecorder, SnapshotImport};
 pub use store::{DiskCompletion, DiskTask, SnapshotStore};
 

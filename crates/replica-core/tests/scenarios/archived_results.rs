@@ -1,13 +1,24 @@
-//! Which results the archive's writer appends.
+//! Which results the archive's writer appends, and which a replica takes from the checkpoints.
 
-use lanecast_archive::{ArchiveReply, ArchiveRequest, encode_block};
+use lanecast_archive::{
+    ArchiveReply, ArchiveRequest, CheckpointAnswer, CheckpointData, CheckpointQuery, encode_block,
+};
 use lanecast_protocol::{ClusterId, HistoryPolicy, Outbox, Position, Timestamp};
 
 use crate::divergence::{Replicas, SECOND};
+use crate::result_repair::{BLOCK_BYTES, check_results, damage_blocks};
 use crate::unconfirmed_state::{copy_state, pause_all_except};
 
 /// Runs with a store that accepts the first replica's writes. Returns the end of the archive.
 fn run_with_archive(replicas: &mut Replicas, round_count: u64) -> Position {
+    run_with_checkpoints(replicas, round_count, |_| None)
+}
+
+fn run_with_checkpoints(
+    replicas: &mut Replicas,
+    round_count: u64,
+    answer_query: impl Fn(CheckpointQuery) -> Option<CheckpointData>,
+) -> Position {
     for _ in 0..round_count {
         replicas.run_rounds(1);
         let cluster = &mut replicas.clusters[0];
@@ -18,6 +29,10 @@ fn run_with_archive(replicas: &mut Replicas, round_count: u64) -> Position {
                 ArchiveRequest::WriteBlock { request_id, batches } => {
                     let (reference, _) = encode_block(ClusterId([0; 16]), &batches);
                     ArchiveReply::BlockWritten { request_id, result: Ok(reference) }
+                }
+                ArchiveRequest::QueryCheckpoints { request_id, query, .. } => {
+                    let answer = CheckpointAnswer { data: answer_query(query), damage: Vec::new() };
+                    ArchiveReply::CheckpointsQueried { request_id, result: Ok(answer) }
                 }
                 _ => continue,
             };
@@ -82,4 +97,25 @@ fn writer_needs_one_peer_of_its_state_machine_if_the_cluster_has_any() {
         let expected = replicas.clusters[0].get_head();
         assert!(run_with_archive(&mut replicas, 3 * SECOND) > expected, "names={names:?}");
     }
+}
+
+#[test]
+fn blocks_that_no_peer_and_no_replay_gives_are_copied_from_the_checkpoints() {
+    let mut replicas = Replicas::new(2);
+    enable_archive(&mut replicas);
+    run_with_archive(&mut replicas, 15 * SECOND);
+    let log = replicas.clusters[0].disk.read_file("/replica/results".as_ref()).unwrap();
+    for cluster in &replicas.clusters {
+        cluster.counter.faults.lock().unwrap().lacks_initial_state = true;
+        damage_blocks(cluster, &[1, 4]);
+    }
+    assert_eq!(check_results(&mut replicas.clusters[0]), 2);
+    // A part starts and ends within a block.
+    run_with_checkpoints(&mut replicas, 12 * SECOND, |query| {
+        let CheckpointQuery::Results { blocks, .. } = query else { return None };
+        let offset = blocks.start as usize * BLOCK_BYTES - 100;
+        let bytes = log[offset..][..BLOCK_BYTES + 200].to_vec();
+        Some(CheckpointData::Results { offset: offset as u64, bytes })
+    });
+    assert_eq!(check_results(&mut replicas.clusters[0]), 0);
 }

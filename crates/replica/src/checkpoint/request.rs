@@ -1,4 +1,4 @@
-//! Decides when a replica loads a checkpoint: after a restore, when it is new and needs statements or a replay, and
+//! Decides when a replica loads a checkpoint: after a restore, when it is new and needs a replay, and
 //! when its replay needs pruned history.
 //!
 //! A running replica first lets the lanes confirm a head of the archive. It stores that head in `checkpoint-request`
@@ -13,7 +13,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use lanecast_archive::{Archive, ArchiveReply, Checkpoint, ObjectHash, Segment, list_variables};
-use lanecast_protocol::{ClusterConfig, NodeConfig, StateMachine};
+use lanecast_protocol::{ClusterConfig, StateMachine};
 use lanecast_replica_core::{FieldFile, Replica};
 use lanecast_storage::disk::{Disk, SystemDisk};
 use tokio::runtime::Builder;
@@ -42,21 +42,25 @@ impl Request {
         file.write_fields([self.sequence, self.short_hash, self.is_new.into()].into_iter())
     }
 
-    /// Returns the newest checkpoint of `state_machine` through this segment, if that is of the last epoch.
+    /// Returns the newest checkpoint of `state_machine` below `number_end` and through this segment, if that is of
+    /// the last epoch.
     async fn find_checkpoint(
         self,
         config: &ClusterConfig,
         state_machine: &str,
+        number_end: u64,
     ) -> Result<Option<(Archive, Checkpoint, Arc<Segment>)>, Box<dyn Error>> {
         let url = config.retention.get_archive_url().ok_or("the cluster has no archive")?;
         let archive = Archive::open(url, list_variables())?;
         let is_eligible = |checkpoint: &Checkpoint| {
-            checkpoint.sequence <= self.sequence && checkpoint.state_machine == state_machine
+            checkpoint.number < number_end
+                && checkpoint.sequence <= self.sequence
+                && checkpoint.state_machine == state_machine
         };
-        let Some((checkpoint, segment)) =
-            archive.find_checkpoint(config.cluster_id, is_eligible).await?
-        else {
-            return Ok(None);
+        let mut damage = Vec::new();
+        let found = archive.find_intact_checkpoint(config.cluster_id, is_eligible, &mut damage);
+        let Some((checkpoint, segment)) = found.await? else {
+            return damage.pop().map_or(Ok(None), |error| Err(error.into()));
         };
         let head = archive.read_segment(Some(config.cluster_id), self.sequence).await?;
         let is_current = shorten_hash(&head.hash) == self.short_hash
@@ -97,7 +101,6 @@ pub(crate) struct CheckpointLoader {
     /// Whether the replica has started without a snapshot, and has not yet looked for a checkpoint.
     is_new: bool,
     is_replay_pruned: bool,
-    start_time: Instant,
     next_search: Instant,
     /// Gives the request if the archive has a checkpoint for it.
     search: Option<JoinHandle<Option<Request>>>,
@@ -107,7 +110,6 @@ impl CheckpointLoader {
     /// Serves and removes the request in the locked `directory`, if there is one. A failed load is only logged.
     pub fn open(
         config: &ClusterConfig,
-        node: &NodeConfig,
         directory: &Path,
         state_machine: &str,
     ) -> io::Result<CheckpointLoader> {
@@ -115,7 +117,6 @@ impl CheckpointLoader {
             directory: directory.to_owned(),
             is_new: true,
             is_replay_pruned: false,
-            start_time: Instant::now(),
             next_search: Instant::now(),
             search: None,
         };
@@ -126,17 +127,23 @@ impl CheckpointLoader {
         };
         let request = Request { sequence, short_hash, is_new: is_new == 1 };
         let serve_request = async {
-            if let Some((archive, checkpoint, segment)) =
-                request.find_checkpoint(config, state_machine).await?
+            let mut number_end = u64::MAX;
+            while let Some((archive, checkpoint, segment)) =
+                request.find_checkpoint(config, state_machine, number_end).await?
             {
                 let (number, position, start) =
                     (checkpoint.number, checkpoint.position, Instant::now());
                 tracing::info!(number, %position, "loading a checkpoint");
-                let chain = archive.read_checkpoint_chain(config.cluster_id, checkpoint).await?;
-                load_checkpoint(&archive, config, node, (&chain, &segment), directory).await?;
-                tracing::info!(number, duration = ?start.elapsed(), "loaded a checkpoint");
+                if load_checkpoint(&archive, config, (checkpoint, &segment), directory).await? {
+                    tracing::info!(number, duration = ?start.elapsed(), "loaded a checkpoint");
+                    return Ok(());
+                }
+                number_end = number;
             }
-            Ok::<_, Box<dyn Error>>(())
+            match number_end {
+                u64::MAX => Ok::<_, Box<dyn Error>>(()),
+                _ => Err("no unpruned checkpoint has an intact state".into()),
+            }
         };
         if let Err(error) =
             Builder::new_multi_thread().enable_all().build()?.block_on(serve_request)
@@ -165,21 +172,17 @@ impl CheckpointLoader {
     pub fn poll_request(
         &mut self,
         config: &Arc<ClusterConfig>,
-        node: &NodeConfig,
         replica: &Replica<impl StateMachine>,
     ) -> io::Result<bool> {
         // A peer's snapshot ends a replay.
         self.is_replay_pruned &= replica.is_replaying_archive();
         if let Some(search) = self.search.take_if(|search| search.is_finished())
             && let Ok(Some(request)) = search.join()
-            && (request.is_new || self.is_replay_pruned)
+            && ((request.is_new && replica.is_replaying_archive()) || self.is_replay_pruned)
         {
             return request.write_file(&open_request_file(config, &self.directory)).map(|()| true);
         }
-        // Later, it has copied or indexed statements that the checkpoints may lack.
-        let needs_statements = node.statements && self.start_time.elapsed() < RETRY_INTERVAL;
-        if (self.is_replay_pruned
-            || (self.is_new && (needs_statements || replica.is_replaying_archive())))
+        if (self.is_replay_pruned || (self.is_new && replica.is_replaying_archive()))
             && self.search.is_none()
             && Instant::now() >= self.next_search
             && let Some(head) = replica.get_verified_archive_head()
@@ -189,7 +192,7 @@ impl CheckpointLoader {
                 (config.clone(), replica.get_state_machine().get_name().to_owned());
             let search = move || {
                 let runtime = Builder::new_current_thread().enable_all().build().ok()?;
-                let found = runtime.block_on(request.find_checkpoint(&config, &name));
+                let found = runtime.block_on(request.find_checkpoint(&config, &name, u64::MAX));
                 let found =
                     found.inspect_err(|error| tracing::error!(%error, "cannot find a checkpoint"));
                 found.ok()?.map(|_| request)

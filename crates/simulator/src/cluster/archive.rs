@@ -222,7 +222,8 @@ impl Cluster {
                 self.archive.written_block_count += 1
             }
             ArchiveReply::SegmentsChecked { check, .. } if check.error.is_none() => {}
-            ArchiveReply::SequenceFound(Ok(_)) => {}
+            ArchiveReply::SequenceFound(Ok(_))
+            | ArchiveReply::CheckpointsQueried { result: Ok(_), .. } => {}
             ArchiveReply::BlockRead { result: Err(error), .. } if error.is_pruned() => {}
             ArchiveReply::BlockRead { result: Ok(_), .. } => {
                 self.oracle.coverage.record_if(RareState::ArchiveRead, true);

@@ -77,7 +77,9 @@ impl Sources<'_> {
                 let answer = self.peer.as_mut().unwrap().ledger.answer_peer(request).unwrap();
                 reply.send(answer.recv().unwrap().unwrap().into()).ok();
             }
-            BackfillRequest::OpenSnapshots { .. } => unreachable!("take_request answers it"),
+            BackfillRequest::OpenSnapshots { .. }
+            | BackfillRequest::ReadCheckpointFiles { .. }
+            | BackfillRequest::OpenCheckpoint { .. } => unreachable!("take_request answers it"),
             BackfillRequest::ReadHistory { positions, groups } => {
                 for (index, (time, batch)) in
                     self.order.batches.iter().enumerate().filter(|_| self.has_log)

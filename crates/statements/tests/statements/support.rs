@@ -191,6 +191,50 @@ pub struct TestReplica {
     pub batch_count: usize,
     /// The snapshots from which the index may replay.
     pub kept_snapshots: Vec<Snapshot>,
+    pub checkpoints: Checkpoints,
+}
+
+/// What the archive's checkpoints have.
+#[derive(Default)]
+pub struct Checkpoints {
+    /// The positions, the name and the content of each segment, in ascending order.
+    pub files: Vec<(std::ops::Range<Position>, String, Vec<u8>)>,
+    pub state: Option<Snapshot>,
+    pub is_store_failing: bool,
+    /// The number of files that were read.
+    pub read_count: usize,
+}
+
+impl Checkpoints {
+    /// Returns `request` unless it is for the checkpoints.
+    fn serve_request(&mut self, request: BackfillRequest) -> Option<BackfillRequest> {
+        let failure = self.is_store_failing.then(|| std::io::ErrorKind::TimedOut.into());
+        match request {
+            BackfillRequest::ReadCheckpointFiles { positions, reply } => {
+                let file = self.files.iter().rfind(|(range, ..)| {
+                    range.start < positions.end && positions.start < range.end
+                });
+                let files = file.map(|(range, name, bytes)| CheckpointFiles {
+                    files: vec![(name.clone(), vec![bytes.clone().into()])],
+                    start: range.start,
+                });
+                self.read_count += usize::from(files.is_some());
+                reply.send(failure.map(Err).or(files.map(Ok))?).ok();
+            }
+            BackfillRequest::OpenCheckpoint { reply, .. } => {
+                reply
+                    .send(failure.map(Err).or(self.state.as_ref().map(open_snapshot).map(Ok))?)
+                    .ok();
+            }
+            request => return Some(request),
+        }
+        None
+    }
+}
+
+fn open_snapshot((batch_count, bytes): &Snapshot) -> OpenSnapshot {
+    let state = Box::new(std::io::Cursor::new(bytes.clone()));
+    (Order::get_position(*batch_count), Default::default(), state)
 }
 
 /// A number of batches, and the ledger's snapshot after them.
@@ -213,6 +257,7 @@ impl TestReplica {
             ledger: ledger.unwrap(),
             batch_count: 0,
             kept_snapshots: Vec::new(),
+            checkpoints: Checkpoints::default(),
         }
     }
 
@@ -241,18 +286,11 @@ impl TestReplica {
         self.batch_count = *batch_count;
     }
 
-    /// Takes the next request of the backfill, and answers those for the snapshots.
+    /// Takes the next request of the backfill, and answers those for the snapshots and the checkpoints.
     pub fn take_request(&mut self) -> Option<BackfillRequest> {
-        let request = self.ledger.take_backfill_request()?;
+        let request = self.checkpoints.serve_request(self.ledger.take_backfill_request()?)?;
         let BackfillRequest::OpenSnapshots { reply } = request else { return Some(request) };
-        let snapshots = self.kept_snapshots.iter().map(|(batch_count, bytes)| {
-            (
-                Order::get_position(*batch_count),
-                Default::default(),
-                Box::new(std::io::Cursor::new(bytes.clone())) as _,
-            )
-        });
-        reply.send(snapshots.collect()).ok();
+        reply.send(self.kept_snapshots.iter().map(open_snapshot).collect()).ok();
         None
     }
 

@@ -18,9 +18,11 @@ use serde::Deserialize;
 use serde::de::IntoDeserializer;
 
 use super::outdated_directory::describe_outdated_directory;
-use super::probe::{Prober, ensure_no_blockers, find_outdated_revision, wait_until_unblocked};
+use super::probe::{
+    Prober, ensure_no_blockers, find_outdated_revision, poll_blockers, wait_until_unblocked,
+};
 use super::removal::{
-    list_incomplete_lanes, list_new_weaknesses, remove_foreign_replica_roles, store_remaining_state,
+    CATCH_UP_TIMEOUT, list_incomplete_lanes, list_new_weaknesses, store_remaining_state,
 };
 use super::statement_coverage::check_remaining_statements;
 use super::{
@@ -303,15 +305,25 @@ fn remove_node(
     let node = find_node(config, name)?.clone();
     let lane_count = config.lanes.iter().filter(|lane| lane.members.contains(&node.id)).count();
     ensure!(lane_count == 0, "{name} is a member of {lane_count} lanes; move its members first");
-    let mut previous_config = config.clone();
+    let previous_config = config.clone();
     config.nodes.retain(|other| other.id != node.id);
     revoke_node_certificates(&mut editor, &registry, &node);
     editor.validate_change()?;
     if !force && !reduce_redundancy {
-        if node.roles.contains(&Role::Replica) {
-            remove_foreign_replica_roles(&Prober::open(flags)?, &mut previous_config);
-        }
-        let weaknesses = list_new_weaknesses(previous_config, node.id);
+        let prober =
+            node.roles.contains(&Role::Replica).then(|| Prober::open(flags)).transpose()?;
+        // A replacement may still be starting.
+        let timeout = if prober.is_some() { CATCH_UP_TIMEOUT } else { Duration::ZERO };
+        let weaknesses = poll_blockers(timeout, || {
+            let statuses = prober.as_ref().map(|prober| {
+                prober
+                    .fetch_statuses(&previous_config.nodes, &[Role::Replica])
+                    .into_iter()
+                    .flatten()
+                    .collect()
+            });
+            list_new_weaknesses(previous_config.clone(), node.id, statuses)
+        });
         ensure!(
             weaknesses.is_empty(),
             "nothing was changed; add another node first, or pass --reduce-redundancy. After removing {name}:\n  {}",

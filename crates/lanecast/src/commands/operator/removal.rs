@@ -1,6 +1,6 @@
 //! The checks that the cluster no longer depends on a node that `lanecast node remove` is to remove.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use lanecast_protocol::{
@@ -12,28 +12,46 @@ use super::probe::{Prober, poll_blockers};
 use super::statement_coverage::{VERIFICATION_POLL_INTERVAL, VERIFICATION_TIMEOUT};
 
 /// The time in which a healthy replica applies what another one has applied.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time in which a replica must store a requested snapshot.
 pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Takes the role from each replica that states another state machine than the primary one, since it confirms no results.
-pub fn remove_foreign_replica_roles(prober: &Prober, config: &mut ClusterConfig) {
-    for (id, status) in prober.fetch_statuses(&config.nodes, &[Role::Replica]).into_iter().flatten()
-    {
-        if matches!(status, RoleStatus::Replica(status) if status.state_machine != config.settings.state_machine)
-        {
-            let nodes = config.nodes.iter_mut().filter(|node| node.id == id);
-            nodes.for_each(|node| node.roles.retain(|&role| role != Role::Replica));
+/// Lists the single points of failure that `config` gains without `removed`. `replica_statuses` matter only if that is
+/// a replica. One of another state machine confirms no results, and a silent one may be such a one.
+pub fn list_new_weaknesses(
+    mut config: ClusterConfig,
+    removed: NodeId,
+    replica_statuses: Option<Vec<(NodeId, RoleStatus)>>,
+) -> Vec<String> {
+    let is_primary = |status: &RoleStatus| matches!(status, RoleStatus::Replica(status) if status.state_machine == config.settings.state_machine);
+    let answers: Option<BTreeMap<_, _>> = replica_statuses
+        .map(|statuses| statuses.iter().map(|(id, status)| (*id, is_primary(status))).collect());
+    let remove_replica_roles = |config: &mut ClusterConfig, answer: Option<&bool>| {
+        let mut names = Vec::new();
+        for node in config.nodes.iter_mut().filter(|node| node.roles.contains(&Role::Replica)) {
+            if answers.as_ref().is_some_and(|answers| answers.get(&node.id) == answer) {
+                node.roles.retain(|&role| role != Role::Replica);
+                names.push(node.name.clone());
+            }
         }
-    }
-}
-
-/// Lists the single points of failure that `config` gains without `removed`.
-pub fn list_new_weaknesses(mut config: ClusterConfig, removed: NodeId) -> Vec<String> {
+        names
+    };
+    remove_replica_roles(&mut config, Some(&false));
     let known_weaknesses = list_single_points_of_failure(&config);
+    let is_replica_removed =
+        config.find_node(removed).is_some_and(|node| node.roles.contains(&Role::Replica));
     config.nodes.retain(|node| node.id != removed);
+    let silent_names =
+        if is_replica_removed { remove_replica_roles(&mut config, None) } else { Vec::new() };
     let mut weaknesses = list_single_points_of_failure(&config);
     weaknesses.retain(|weakness| !known_weaknesses.contains(weakness));
+    if !weaknesses.is_empty() {
+        weaknesses.extend(
+            silent_names
+                .iter()
+                .map(|name| format!("{name}: does not answer, and so does not count")),
+        );
+    }
     weaknesses
 }
 

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use lanecast_testbed::cluster::RestoreMode;
+use lanecast_transport::load_cluster_config;
 
 use super::*;
 use crate::archive::trim_positions;
@@ -10,9 +11,16 @@ use crate::statements::base_snapshot::read_statements as read_statements_from;
 
 const PRUNE: &str = "archive prune --before 999999999";
 
-/// Runs `command` as a scheduler whose cluster file is from before any replica had statements.
+/// Runs `command` with the current revision, as if no replica had statements yet.
 async fn run_without_statements(cluster: &TestCluster, command: &str) {
+    let config = load_cluster_config(cluster.get_directory().get_config_path()).unwrap();
+    run_with_revision(cluster, command, config.revision).await;
+}
+
+/// Runs `command` with a cluster file of `revision` in which no replica has statements.
+async fn run_with_revision(cluster: &TestCluster, command: &str, revision: u64) {
     let mut config = (**cluster.get_config()).clone();
+    config.revision = revision;
     config.nodes.iter_mut().for_each(|node| node.statements = false);
     let path = cluster.get_directory().get_path().join("without-statements.toml");
     fs::write(&path, config.to_toml()).unwrap();
@@ -99,7 +107,7 @@ async fn old_disks_and_checkpoints_each_supply_the_statements_that_the_other_lac
     }
 }
 
-/// Nothing shows that the files without a confirmation are of this order, so only the operator can release them.
+/// Without `standing` too, nothing shows that the files are of this order, so only the operator can release them.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "slow"]
 async fn replicas_without_a_confirmation_serve_the_checkpoints_and_keep_their_own_files() {
@@ -118,6 +126,15 @@ async fn replicas_without_a_confirmation_serve_the_checkpoints_and_keep_their_ow
     remove_snapshots(&mut cluster).await;
     for name in REPLICA_NAMES {
         fs::remove_file(build_path(&cluster, name, "statements/confirmed")).unwrap();
+    }
+    start_stopped_nodes(&mut cluster).await;
+    assert_eq!(read_statements(&cluster, name).await, statements);
+
+    remove_snapshots(&mut cluster).await;
+    for name in REPLICA_NAMES {
+        for path in ["statements/confirmed", "standing"] {
+            fs::remove_file(build_path(&cluster, name, path)).unwrap();
+        }
     }
     start_stopped_nodes(&mut cluster).await;
     assert_eq!(read_statements_from(&cluster, name, start).await, Some(later_statements));
@@ -151,7 +168,13 @@ async fn prune_refuses_history_whose_statements_no_checkpoint_has() {
     start_stopped_nodes(&mut cluster).await;
     assert_eq!(read_statements(&cluster, REPLICA_NAMES[1]).await, statements);
 
+    // The restore has raised the revision, and the replicas have recorded that they keep statements in it.
     run_business_day(&cluster, 2).await;
+    let end = archive_whole_order(&cluster).await;
+    run_with_revision(&cluster, CHECKPOINT, 0).await;
+    assert!(cluster.run_operation(PRUNE).await.contains(&format!("starts at position {end},")));
+
+    run_business_day(&cluster, 3).await;
     let end = archive_whole_order(&cluster).await;
     run_without_statements(&cluster, CHECKPOINT).await;
     cluster.assert_refused_operation(PRUNE, "--discard-statements").await;

@@ -25,7 +25,7 @@ fn start_with_damage_before_gap(
 }
 
 /// Serves the backfill from logs that start at `start`, while it is pending.
-fn serve_trimmed_logs(replica: &mut TestReplica, order: &Order, start: Position) {
+pub(super) fn serve_trimmed_logs(replica: &mut TestReplica, order: &Order, start: Position) {
     let deadline = Instant::now() + TIMEOUT;
     while replica.ledger.is_backfill_pending() {
         assert!(Instant::now() < deadline, "the backfill is still pending");

@@ -98,7 +98,7 @@ fn spawn_uploader(plan: CheckpointPlan) -> std::io::Result<tokio::process::Child
         .spawn()
 }
 
-/// It has statements if a replica of `config` keeps them.
+/// It has statements if a replica keeps them in `config` or in a later revision.
 async fn compute_checkpoint(
     archive: &Archive,
     config: &ClusterConfig,
@@ -107,7 +107,7 @@ async fn compute_checkpoint(
     is_uploading: bool,
 ) -> Result<Checkpoint> {
     let computation = CheckpointComputation { archive, config, hasher, plan, is_uploading };
-    if config.nodes.iter().all(|node| !node.statements) {
+    if !archive.requires_statements(config).await? {
         return Ok(computation
             .compute_checkpoint(&mut Ledger::default(), |_, _| Ok(Vec::new()))
             .await?);

@@ -75,9 +75,8 @@ async fn prune_archive(
         PruneBound::Position(position) => checkpoint.position <= position,
         PruneBound::Time(time) => checkpoint.time < time,
     };
-    let requires_statements =
-        !discard_statements && config.nodes.iter().any(|node| node.statements);
     let archive = open_archive(&config)?;
+    let requires_statements = !discard_statements && archive.requires_statements(&config).await?;
     let PruneOutcome { start, removed_object_count } = match archive
         .prune_history(config.cluster_id, requires_statements, is_eligible)
         .await

@@ -41,7 +41,16 @@ pub async fn plan_restore(
     let (last_segment, segment) = match end < head_end {
         true => (archive.plan_rollback(config, &head, end, generation_id).await)
             .context("nothing was changed")?,
-        false => (head.clone(), head.build_restore_segment(config, generation_id)),
+        false => {
+            let mut contents = head.build_restore_segment(config, generation_id).contents;
+            if last_position.is_some() {
+                // The segments without transactions after that position may have later policies.
+                let last =
+                    archive.find_last_segment(&head, end).await.context("nothing was changed")?;
+                contents.id_expiry = last.contents.id_expiry.clone();
+            }
+            (head.clone(), Segment::new(config.cluster_id, Some(&head), contents))
+        }
     };
     let start_epoch = async {
         let restores = fill_directories(config, archive, &segment, nodes).await?;
@@ -62,6 +71,7 @@ pub async fn plan_restore(
         } else {
             append_first_segment(archive, &segment).await?;
         }
+        archive.fence_discarded_writers(&segment).await?;
         epoch.commit_manifest(restore, Vec::new())?;
         anyhow::Ok(restores)
     };
@@ -155,6 +165,15 @@ async fn fill_directories<'a>(
         print_line(&format!("Using checkpoint {number}, at position {position}."));
         chain = Some(archive.read_checkpoint_chain(config.cluster_id, checkpoint).await?);
     }
+    if let Some(start) = archive.read_archive_start().await?.filter(|_| chain.is_none()) {
+        anyhow::bail!(
+            "the archive is pruned below position={}, and has no checkpoint before segment={}",
+            start.position,
+            segment.sequence
+        );
+    }
+    // Without its state, no replica gives a result.
+    archive.check_parts(chain.iter().flat_map(|chain| chain.get_last().iter_state_parts())).await?;
     let iter_parts =
         || chain.iter().flat_map(|chain| chain.iter_parts(&segment.contents.id_expiry));
     archive.check_part_presence(iter_parts()).await?;
