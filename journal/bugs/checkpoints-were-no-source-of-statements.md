@@ -8,4 +8,4 @@
   after a damaged state or manifest. `restore` reads the state.
 - **Tests.** The module `backfill::import` of the statements, `blocks_that_no_peer_and_no_replay_gives_are_copied_from_the_checkpoints`, `state_for_a_replay_is_the_nearest_one_that_is_intact_and_unpruned`,
   `query_gives_the_intact_statements_and_results_of_its_range` and `restored_replicas_serve_without_damaged_parts_and_add_them_once_they_are_replaced`.
-- **Cost.** A gap that no source has costs two listings of the manifests every 3 s. While the store fails, a replica with such a gap is not ready, unless the gap was already recorded as missing.
+- **Cost.** A gap that no source has costs two listings of the manifests every 3 s, and with a damaged part the read of its file. While the store fails, a replica with such a gap is not ready, unless the gap was already recorded as missing.

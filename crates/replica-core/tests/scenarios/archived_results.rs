@@ -1,9 +1,10 @@
 //! Which results the archive's writer appends, and which a replica takes from the checkpoints.
 
 use lanecast_archive::{
-    ArchiveReply, ArchiveRequest, CheckpointAnswer, CheckpointData, CheckpointQuery, encode_block,
+    ArchiveReply, ArchiveRequest, CheckpointAnswer, CheckpointData, CheckpointQuery, Segment,
+    encode_block,
 };
-use lanecast_protocol::{ClusterId, HistoryPolicy, Outbox, Position, Timestamp};
+use lanecast_protocol::*;
 
 use crate::divergence::{Replicas, SECOND};
 use crate::result_repair::{BLOCK_BYTES, check_results, damage_blocks};
@@ -11,12 +12,13 @@ use crate::unconfirmed_state::{copy_state, pause_all_except};
 
 /// Runs with a store that accepts the first replica's writes. Returns the end of the archive.
 fn run_with_archive(replicas: &mut Replicas, round_count: u64) -> Position {
-    run_with_checkpoints(replicas, round_count, |_| None)
+    serve_archive(replicas, round_count, |_| {}, |_| None)
 }
 
-fn run_with_checkpoints(
+fn serve_archive(
     replicas: &mut Replicas,
     round_count: u64,
+    mut inspect_segment: impl FnMut(&Segment),
     answer_query: impl Fn(CheckpointQuery) -> Option<CheckpointData>,
 ) -> Position {
     for _ in 0..round_count {
@@ -25,7 +27,10 @@ fn run_with_checkpoints(
         for request in Vec::from_iter(cluster.replica.take_archive_requests()) {
             let reply = match request {
                 ArchiveRequest::ReadHead { known } => ArchiveReply::Head(Ok(known)),
-                ArchiveRequest::AppendSegment(segment) => ArchiveReply::Head(Ok(Some(segment))),
+                ArchiveRequest::AppendSegment(segment) => {
+                    inspect_segment(&segment);
+                    ArchiveReply::Head(Ok(Some(segment)))
+                }
                 ArchiveRequest::WriteBlock { request_id, batches } => {
                     let (reference, _) = encode_block(ClusterId([0; 16]), &batches);
                     ArchiveReply::BlockWritten { request_id, result: Ok(reference) }
@@ -111,11 +116,39 @@ fn blocks_that_no_peer_and_no_replay_gives_are_copied_from_the_checkpoints() {
     }
     assert_eq!(check_results(&mut replicas.clusters[0]), 2);
     // A part starts and ends within a block.
-    run_with_checkpoints(&mut replicas, 12 * SECOND, |query| {
-        let CheckpointQuery::Results { blocks, .. } = query else { return None };
-        let offset = blocks.start as usize * BLOCK_BYTES - 100;
-        let bytes = log[offset..][..BLOCK_BYTES + 200].to_vec();
-        Some(CheckpointData::Results { offset: offset as u64, bytes })
-    });
+    serve_archive(
+        &mut replicas,
+        12 * SECOND,
+        |_| {},
+        |query| {
+            let CheckpointQuery::Results { blocks, .. } = query else { return None };
+            let offset = blocks.start as usize * BLOCK_BYTES - 100;
+            let bytes = log[offset..][..BLOCK_BYTES + 200].to_vec();
+            Some(CheckpointData::Results { offset: offset as u64, bytes })
+        },
+    );
     assert_eq!(check_results(&mut replicas.clusters[0]), 0);
+}
+
+#[test]
+#[should_panic(expected = "the backlog has a later horizon")]
+fn backlog_of_the_archive_has_no_later_id_horizon() {
+    let mut replicas = Replicas::new(2);
+    enable_archive(&mut replicas);
+    run_with_archive(&mut replicas, 3 * SECOND);
+    // The store stalls.
+    replicas.run_rounds(5 * SECOND);
+    let position = replicas.clusters[0].get_applied();
+    replicas.run_rounds(5 * SECOND);
+    let message = ReplicaMessage::IdExpiry(IdExpiry { horizon: IdTime(1), ..Default::default() });
+    let source = Endpoint { node: NodeId(0), role: Role::Lane };
+    replicas.clusters[0].deliver_input(Input::Message { source, message });
+    let check_segment = |segment: &Segment| {
+        let is_later = segment.first_position > position;
+        assert!(
+            is_later || segment.contents.id_expiry.is_empty(),
+            "the backlog has a later horizon"
+        );
+    };
+    assert!(serve_archive(&mut replicas, 5 * SECOND, check_segment, |_| None) > position);
 }
