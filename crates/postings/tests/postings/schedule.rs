@@ -279,7 +279,10 @@ fn the_post_of_a_hold_precedes_later_reservations() {
         operations.push(Operation::Reserve { debit, credit, amount, hold, timeout_ms: 1 });
         operations.push(Operation::Post { debit, credit, amount, hold });
     }
-    assert_eq!(list_submission_order(build_schedule(&operations)), Vec::from_iter(0..7));
+    let mut schedule = build_schedule(&operations);
+    assert_eq!(take_decisions(&mut schedule), [(0, Decision::Submit)]);
+    schedule.record_status(0, true);
+    assert_eq!(list_submission_order(schedule), Vec::from_iter(1..7));
 }
 
 #[test]
