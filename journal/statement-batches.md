@@ -42,5 +42,5 @@ Why Python takes twice as long as that limit was not traced.
 
 ## Limits
 
-- A page still ends after 256 segments, and an incomplete page ends the answer. A range of more than about 130 million transfers therefore gains nothing.
+- An incomplete page ends the answer, so a range beyond [the segments of one page](statement-scheduling.md#limits) gains nothing.
 - HTTP and Python read one account per request.

@@ -223,7 +223,7 @@ impl NodeLink {
 
     /// Returns the next frame that `parse_response` accepts. Each new connection is first sent
     /// `request`. Fails over, and waits for rate limits to end, until the deadline, of which
-    /// `spent_duration` has already passed. A tail's frame that is arriving then may finish. Cancel-safe.
+    /// `spent_duration` has already passed. A frame of a tail or a statement that is arriving then may finish. Cancel-safe.
     ///
     /// Fails with [`ErrorKind::HistoryUnavailable`] only if every node that runs the selected state
     /// machine has answered so since `clear_misses`.
@@ -236,7 +236,7 @@ impl NodeLink {
         let deadline = Instant::now() + self.deadline.saturating_sub(spent_duration);
         let attempts = self.repeat_attempts(request, &parse_response, deadline);
         let mut result = timeout_at(deadline, attempts).await.ok();
-        if result.is_none() && request.get_tail_start().is_some() {
+        if result.is_none() && self.service.is_some() {
             result = self
                 .finish_partial_frame()
                 .await

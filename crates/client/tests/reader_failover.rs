@@ -5,7 +5,7 @@ mod mock_cluster;
 use std::time::Duration;
 
 use lanecast_client::*;
-use lanecast_ledger::{AccountId, StatementPage, StatementQuery};
+use lanecast_ledger::{AccountId, Change, StatementEntry, StatementPage, StatementQuery};
 use lanecast_protocol::*;
 use lanecast_transport::ClientCredentials;
 use mock_cluster::{MockCluster, MockNode};
@@ -172,6 +172,27 @@ async fn start_slow_replica(
             let (times, batch) = (Vec::new(), Batch::from_iter([transaction; 5]));
             vec![Response::Transactions { outcomes, times, end: Position(5), batch }]
         }
+        Request::EpochQuery { request, .. } if !request.is_empty() => {
+            let (start, end, epoch) = (Position(0), Position(1), Epoch(0));
+            let entry = StatementEntry {
+                position: start,
+                time: None,
+                client_id: ClientId(1),
+                transaction_id: vec![7; 54],
+                change: Change::Closed,
+                balance: 0,
+            };
+            let page = StatementPage {
+                start,
+                end,
+                statement_end: end,
+                opening_balance: 0,
+                entries: vec![entry; 2500],
+                is_interim: false,
+                epoch,
+            };
+            vec![Response::Query { position: end, response: page.encode() }]
+        }
         _ => vec![Response::Query { position: Position(0), response: vec![7; 150_000] }],
     });
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -220,6 +241,15 @@ async fn a_tail_frame_that_takes_longer_than_the_deadline_arrives_unless_it_stop
     assert_eq!(complete, Ok(5));
     assert!(matches!(truncated, Err(ClientError::DeadlineExceeded { .. })), "{truncated:?}");
     assert!(format!("{truncated:?}").contains("silent within a frame"), "{truncated:?}");
+}
+
+#[tokio::test]
+async fn a_statement_page_that_takes_longer_than_the_deadline_arrives() {
+    let (cluster, mut config) = create_cluster();
+    find_node_mut(&mut config, Role::Replica, 0).statements = true;
+    let _replica = start_slow_replica(&cluster, &mut config, u64::MAX).await;
+    let (mut reader, query) = (open_reader(&cluster, config, 2), StatementQuery::new(AccountId(1)));
+    assert_eq!(reader.fetch_statement_page(Position(0), &query).await.unwrap().entries.len(), 2500);
 }
 
 #[tokio::test]

@@ -23,7 +23,7 @@ pub struct StatementQuery {
     pub since: Option<CommitTime>,
     /// The first commit time that is left out.
     pub until: Option<CommitTime>,
-    /// A page ends with the transaction that brings it to this many entries: 1 to
+    /// A page ends at the latest with the transaction that brings it to this many entries: 1 to
     /// [`PAGE_ROW_COUNT_MAX`].
     pub limit: u32,
     /// The epoch of the page that this query continues. The client checks it; it is not encoded.

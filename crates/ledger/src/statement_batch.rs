@@ -64,6 +64,17 @@ impl StatementBatchQuery {
         postcard::to_vec(pages).expect("pages are serializable")
     }
 
+    /// Drops the last of `pages` until the others fit in `bytes_max` or one is left, and encodes those.
+    pub fn encode_first_pages(mut pages: &[StatementPage], bytes_max: usize) -> Vec<u8> {
+        loop {
+            let response = Self::encode_pages(pages);
+            if response.len() <= bytes_max || pages.len() == 1 {
+                return response;
+            }
+            pages = &pages[..(pages.len() * bytes_max / response.len()).max(1)];
+        }
+    }
+
     /// Returns `None` unless `response` is an answer to this query.
     pub fn decode_pages(&self, response: &[u8]) -> Option<Vec<StatementPage>> {
         let pages: Vec<StatementPage> = postcard::from_bytes(response).ok()?;

@@ -66,7 +66,7 @@ pub enum Request {
     /// To a gateway or a lane node: asks for the committed entries that its summaries have named.
     Frontiers,
     /// To any role, without a response: from now on the transport sends a [`Response::Receipt`] while a
-    /// frame of this session arrives slowly.
+    /// frame of this session arrives slowly, or a replica works toward the answer to its query.
     EnableReceipts,
     /// To a replica: asks which full replicas its cluster file lists.
     ReplicaList,

@@ -42,6 +42,7 @@ mod order_chain;
 mod order_checksum;
 mod payload_split;
 mod prefetch;
+mod query_monitor;
 mod readiness;
 mod restore;
 mod result_checksum;
@@ -107,6 +108,7 @@ pub use payload_split::{
     ColumnSelection, OperationColumn, OperationLayout, PayloadSplit, apply_declared_columns,
 };
 pub use prefetch::prefetch_value;
+pub use query_monitor::{QueryMonitor, QueryReporter};
 pub use readiness::{check_readiness, compute_round_lag};
 pub use restore::Restore;
 pub use result_checksum::ResultChecksum;

@@ -23,6 +23,8 @@ pub const BATCH_BYTES_MAX: usize = 4 << 20;
 pub const REQUEST_FRAME_BYTES_MAX: usize = 1 << 20;
 /// The largest frame that a node sends to a client or to another node.
 pub const FRAME_BYTES_MAX: usize = 16 << 20;
+/// The largest answer of a state machine to a query.
+pub const QUERY_RESPONSE_BYTES_MAX: usize = FRAME_BYTES_MAX / 2;
 /// The largest number of lanes in a cluster.
 pub const LANE_COUNT_MAX: usize = 1024;
 /// The most slots in one summary. A round has at most one per lane.

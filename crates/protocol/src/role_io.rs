@@ -97,6 +97,8 @@ pub struct Outbox {
     /// The sessions whose connections are not to be read, and for how long. Responses are still
     /// sent.
     pub read_pauses: Vec<(SessionId, Duration)>,
+    /// The sessions whose request is in progress. Those that have enabled receipts get one.
+    pub receipt_sessions: Vec<SessionId>,
     /// The sessions to close after their responses.
     pub closed_sessions: Vec<SessionId>,
     /// A cluster version that lane 0 has committed, which the transport passes to all nodes.

@@ -4,8 +4,8 @@ use std::io;
 use std::sync::mpsc::Receiver;
 
 use crate::{
-    Batch, ClientId, CommitTime, HistoryIndex, PayloadSplit, Position, ResultCode, RuleVersion,
-    Transaction,
+    Batch, ClientId, CommitTime, HistoryIndex, PayloadSplit, Position, QueryReporter, ResultCode,
+    RuleVersion, Transaction,
 };
 
 /// A hash of a state machine's whole state.
@@ -145,6 +145,18 @@ pub trait StateMachine: Send + 'static {
         _request: &[u8],
     ) -> Option<DeferredAnswer> {
         None
+    }
+
+    /// Does what `defer_query` does, which it calls by default. The other thread reports its progress
+    /// to `reporter`, and learns from it when to stop.
+    fn defer_monitored_query(
+        &self,
+        client_id: ClientId,
+        position: Position,
+        request: &[u8],
+        _reporter: QueryReporter,
+    ) -> Option<DeferredAnswer> {
+        self.defer_query(client_id, position, request)
     }
 
     /// Returns whether `client_id` may read an applied transaction. By default a client reads what

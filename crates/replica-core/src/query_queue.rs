@@ -2,20 +2,25 @@
 //! *throttled*: they wait for a rate limit, or for their client to read earlier answers. An answer is
 //! then *held* until a peer has confirmed the state that it was read from.
 //!
-//! Every query gets exactly one response, in the order of the requests.
+//! Every query gets exactly one response, in the order of the requests. While it is throttled, or another
+//! thread reports progress, its session gets receipts, so that the client does not repeat it elsewhere.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use lanecast_protocol::limits::FRAME_BYTES_MAX;
+use lanecast_protocol::limits::QUERY_RESPONSE_BYTES_MAX;
 use lanecast_protocol::{
-    ClientId, DeferredAnswer, ErrorKind, Position, QueryError, Response, StateMachine, Timestamp,
+    ClientId, DeferredAnswer, ErrorKind, Position, QueryError, QueryMonitor, Response,
+    StateMachine, Timestamp,
 };
 
 use crate::confirmer::Confirmer;
 use crate::query_limiter::{QueryLimiter, count_answer_bytes};
 
+/// Each report of progress restarts it.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A third of the shortest silence timeout of a client.
+const RECEIPT_INTERVAL: Duration = Duration::from_millis(100);
 /// A held answer becomes a refusal after this long, so that its client asks another replica.
 pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 const QUERY_COUNT_MAX: usize = 1024;
@@ -23,14 +28,20 @@ const QUERY_BYTES_MAX: usize = 2 << 20;
 /// These hold what arrives before a read pause takes effect.
 const THROTTLED_QUERY_COUNT_MAX: usize = 8 * QUERY_COUNT_MAX;
 const THROTTLED_QUERY_BYTES_MAX: usize = 2 * QUERY_BYTES_MAX;
-const RESPONSE_BYTES_MAX: usize = FRAME_BYTES_MAX / 2;
 
 struct WaitingQuery {
     min_position: Position,
     request: Vec<u8>,
     deadline: Timestamp,
-    /// The position of the state from which another thread answers.
-    deferred: Option<(Position, DeferredAnswer)>,
+    deferred: Option<DeferredQuery>,
+}
+
+/// A query that another thread answers. Dropping it stops that thread's work.
+struct DeferredQuery {
+    /// The position of the state that it is answered from.
+    position: Position,
+    answer: DeferredAnswer,
+    monitor: QueryMonitor,
 }
 
 struct HeldAnswer {
@@ -58,6 +69,10 @@ pub(crate) struct QueryQueue {
     queries: VecDeque<WaitingQuery>,
     request_bytes: usize,
     is_throttled: bool,
+    /// Whether a query has been throttled or made progress since the last receipt.
+    has_progress: bool,
+    /// The earliest time of the next receipt.
+    receipt_time: Option<Timestamp>,
     /// The answers to the queries before `queries`.
     held_answers: VecDeque<HeldAnswer>,
     held_bytes: usize,
@@ -70,6 +85,8 @@ impl QueryQueue {
             queries: VecDeque::new(),
             request_bytes: 0,
             is_throttled: false,
+            has_progress: false,
+            receipt_time: None,
             held_answers: VecDeque::new(),
             held_bytes: 0,
         }
@@ -102,6 +119,17 @@ impl QueryQueue {
         self.request_bytes += request.len();
         let deadline = now + QUERY_TIMEOUT;
         self.queries.push_back(WaitingQuery { min_position, request, deadline, deferred: None });
+    }
+
+    /// Returns whether the session should get a receipt. A query that is answered promptly causes none.
+    pub fn poll_receipt(&mut self, now: Timestamp) -> bool {
+        let is_due = now >= *self.receipt_time.get_or_insert(now + RECEIPT_INTERVAL)
+            && !self.is_empty()
+            && std::mem::take(&mut self.has_progress);
+        if is_due {
+            self.receipt_time = Some(now + RECEIPT_INTERVAL);
+        }
+        is_due
     }
 
     /// Returns the next response of the session, if it is due.
@@ -161,6 +189,10 @@ impl QueryQueue {
         self.is_throttled = is_ready
             && context.refusal.is_none()
             && (is_session_full || !limiter.has_answer_budget(now, client_id));
+        self.has_progress |= self.is_throttled;
+        if query.deferred.as_ref().is_some_and(|deferred| deferred.monitor.take_progress()) {
+            (self.has_progress, query.deadline) = (true, now + QUERY_TIMEOUT);
+        }
         let (count_max, bytes_max) = match self.is_throttled {
             true => (THROTTLED_QUERY_COUNT_MAX, THROTTLED_QUERY_BYTES_MAX),
             false => (QUERY_COUNT_MAX, QUERY_BYTES_MAX),
@@ -197,22 +229,28 @@ impl WaitingQuery {
     ) -> Option<Response> {
         let QueryContext { state_machine, position, .. } = *context;
         if self.deferred.is_none() {
-            let Some(answer) = state_machine.defer_query(client_id, position, &self.request) else {
+            let monitor = QueryMonitor::default();
+            let reporter = monitor.create_reporter();
+            let Some(answer) =
+                state_machine.defer_monitored_query(client_id, position, &self.request, reporter)
+            else {
                 let answer = state_machine.answer_query(client_id, &self.request);
                 return Some(build_response(position, answer));
             };
             // The query may have been throttled until after its deadline.
             self.deadline = self.deadline.max(now + QUERY_TIMEOUT / 2);
-            self.deferred = Some((position, answer));
+            self.deferred = Some(DeferredQuery { position, answer, monitor });
         }
-        let (position, answer) = self.deferred.as_ref()?;
+        let DeferredQuery { position, answer, .. } = self.deferred.as_ref()?;
         Some(build_response(*position, answer.try_recv().ok()?))
     }
 
     fn describe_timeout<S>(&self, context: &QueryContext<'_, S>) -> String {
         let (position, min_position) = (context.position, self.min_position);
         if self.deferred.is_some() {
-            format!("the state machine has not answered within {QUERY_TIMEOUT:?}")
+            format!(
+                "the state machine has neither answered nor made progress within {QUERY_TIMEOUT:?}"
+            )
         } else if context.is_caught_up {
             format!("the replica is at position={position}, below min_position={min_position}")
         } else {
@@ -227,12 +265,12 @@ fn build_refusal(position: Position, message: String) -> Response {
 
 fn build_response(position: Position, answer: Result<Vec<u8>, QueryError>) -> Response {
     let (kind, message) = match answer {
-        Ok(response) if response.len() <= RESPONSE_BYTES_MAX => {
+        Ok(response) if response.len() <= QUERY_RESPONSE_BYTES_MAX => {
             return Response::Query { position, response };
         }
         Ok(response) => (
             ErrorKind::Invalid,
-            format!("response_bytes={} exceeds {RESPONSE_BYTES_MAX}", response.len()),
+            format!("response_bytes={} exceeds {QUERY_RESPONSE_BYTES_MAX}", response.len()),
         ),
         Err(QueryError::Invalid(message)) => (ErrorKind::Invalid, message),
         Err(QueryError::Unauthorized(message)) => (ErrorKind::Unauthorized, message),

@@ -17,9 +17,13 @@ const FORMAT_VERSION: u32 = 1;
 /// The footer's length and checksum, the version and the magic.
 const TRAILER_BYTES: u64 = 24;
 /// A block ends with the record that brings it to this size.
-const BLOCK_BYTES: usize = 16 << 10;
+pub(crate) const BLOCK_BYTES: usize = 16 << 10;
 /// An account with more entries starts a block, so that a search for another does not read them.
 const LARGE_ACCOUNT_ENTRY_COUNT: usize = 2000;
+/// No block is longer unless it is the one record of a large account: an entry has at most 41 bytes.
+const SHARED_BLOCK_BYTES_MAX: usize = BLOCK_BYTES + 48 * LARGE_ACCOUNT_ENTRY_COUNT;
+/// What decoding an entry costs, in bytes of blocks.
+const ENTRY_COST_BYTES: usize = 12;
 const WRITE_BYTES: usize = 1 << 20;
 
 /// A posted transaction.
@@ -34,15 +38,42 @@ pub(crate) struct TransactionRecord<'a> {
 /// What a segment has of one account.
 #[derive(Clone, Default)]
 pub(crate) struct AccountRecord {
-    /// The balance before the segment's first position.
+    /// The balance before the segment's first position, or before the positions of a [`Selection`].
     pub opening_balance: i64,
     pub changes: Vec<(Position, Change)>,
 }
 
-impl AccountRecord {
-    pub fn compute_balance_before(&self, end: Position) -> i64 {
-        let earlier = self.changes.iter().take_while(|&&(position, _)| position < end);
-        earlier.map(|(_, change)| change.get_amount()).fold(self.opening_balance, i64::wrapping_add)
+/// A part of an account's record.
+pub(crate) struct Selection {
+    pub positions: Range<Position>,
+    /// It ends with the transaction that brings it to this many entries.
+    pub entry_count: usize,
+}
+
+impl Selection {
+    /// Consumes the `changes` of a whole record only as far as needed, and adds their cost to `cost_bytes`.
+    pub fn select_changes(
+        &self,
+        opening_balance: i64,
+        changes: impl Iterator<Item = io::Result<(Position, Change)>>,
+        cost_bytes: &mut usize,
+    ) -> io::Result<AccountRecord> {
+        let mut record = AccountRecord { opening_balance, changes: Vec::new() };
+        for entry in changes {
+            let (position, change) = entry?;
+            *cost_bytes += ENTRY_COST_BYTES;
+            if position < self.positions.start {
+                record.opening_balance = record.opening_balance.wrapping_add(change.get_amount());
+            } else if position < self.positions.end
+                && (record.changes.len() < self.entry_count
+                    || record.changes.last().is_some_and(|&(last, _)| last == position))
+            {
+                record.changes.push((position, change));
+            } else {
+                break;
+            }
+        }
+        Ok(record)
     }
 }
 
@@ -293,6 +324,7 @@ pub(crate) struct SegmentFile {
     file: Box<dyn DiskFile>,
     pub footer: Footer,
     footer_offset: u64,
+    pub footer_bytes: usize,
 }
 
 impl SegmentFile {
@@ -321,21 +353,25 @@ impl SegmentFile {
         if (footer.cluster_id, footer.first_position) != (cluster_id, first_position) {
             return Err(build_error("it has another cluster_id or first_position"));
         }
-        Ok(SegmentFile { file, footer, footer_offset: offset })
+        Ok(SegmentFile { file, footer, footer_offset: offset, footer_bytes: length as usize })
     }
 
-    /// Continues in the block of `cursor` if it can, and otherwise adds 1 to `block_count`.
+    /// Continues in the block of `cursor` if it can. Adds what it reads and decodes to `cost_bytes`.
     pub fn read_account(
         &self,
         account: AccountId,
+        selection: &Selection,
         cursor: &mut AccountCursor,
-        block_count: &mut usize,
+        cost_bytes: &mut usize,
     ) -> io::Result<Option<AccountRecord>> {
         let blocks = &self.footer.account_blocks;
         let Some(reference) = blocks[..blocks.partition_point(|block| block.key <= account)].last()
         else {
             return Ok(None);
         };
+        if reference.length as usize > SHARED_BLOCK_BYTES_MAX && reference.key != account {
+            return Ok(None);
+        }
         if cursor.block_key != Some(reference.key)
             || account <= cursor.previous && cursor.offset > 0
         {
@@ -346,7 +382,7 @@ impl SegmentFile {
                 offset: 0,
                 previous: reference.key,
             };
-            *block_count += 1;
+            *cost_bytes += BLOCK_BYTES.max(reference.length as usize);
         }
         let mut input = &cursor.block[cursor.offset..];
         while !input.is_empty() {
@@ -356,15 +392,16 @@ impl SegmentFile {
             if other > account {
                 break;
             }
-            let (mut position, mut changes) = (self.footer.first_position, Vec::new());
-            for _ in 0..count {
+            let mut position = self.footer.first_position;
+            let mut changes = (0..count).map(|_| {
                 let (position_step, change): (u64, Change) = take_fields(&mut input)?;
                 position.0 = position.0.wrapping_add(position_step);
-                changes.extend((other == account).then_some((position, change)));
-            }
+                Ok((position, change))
+            });
             if other == account {
-                return Ok(Some(AccountRecord { opening_balance, changes }));
+                return selection.select_changes(opening_balance, changes, cost_bytes).map(Some);
             }
+            changes.try_for_each(|entry| entry.map(drop))?;
             (cursor.previous, cursor.offset) = (other, cursor.block.len() - input.len());
         }
         Ok(None)

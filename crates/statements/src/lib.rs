@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! apply thread --batches, queries--> indexer thread --> segment files
-//!                                          `--queries--> reader thread
+//!                                          `--queries--> reader threads
 //! ```
 //!
 //! The apply thread only passes on each batch and its results. The indexer derives the entries, keeps
@@ -25,6 +25,7 @@ mod open_segment;
 mod page_builder;
 mod page_queue;
 mod page_reader;
+mod page_workers;
 mod quarantine;
 mod read_back;
 mod replay;

@@ -11,14 +11,20 @@ use std::sync::Arc;
 use lanecast_ledger::{
     AccountId, PAGE_ROW_COUNT_MAX, StatementBatchQuery, StatementPage, StatementQuery,
 };
+use lanecast_protocol::limits::QUERY_RESPONSE_BYTES_MAX;
 use lanecast_protocol::{CommitTime, Position, QueryError};
 
 use crate::catalog::{Catalog, is_damage};
 use crate::coverage::{SegmentName, StoredSegment, list_nested_file_ids};
 use crate::format::{AccountRecord, Extent};
 use crate::open_segment::SegmentHead;
-use crate::page_builder::PageBuilder;
+use crate::page_builder::{PageBuilder, PageLimits};
+use crate::page_workers::ReadMeter;
 use crate::segment_reader::SegmentReader;
+
+const SINGLE_SEGMENT_COUNT_MAX: usize = 256;
+/// An incomplete page ends the answer, so the accounts of a batch share their reads only within this many segments.
+const BATCH_SEGMENT_COUNT_MAX: usize = 4096;
 
 type ReadPages<'a> = dyn Fn(&AccountView) -> Result<Vec<StatementPage>, QueryError> + 'a;
 
@@ -75,11 +81,19 @@ impl AccountView {
         }
     }
 
-    /// Returns the encoded answer.
-    pub fn answer_query(&mut self, query: &PageQuery) -> Result<Vec<u8>, QueryError> {
+    /// Returns the encoded answer, which has only positions below `end_position`.
+    pub fn answer_query(
+        &mut self,
+        query: &PageQuery,
+        end_position: Position,
+        meter: &ReadMeter<'_>,
+    ) -> Result<Vec<u8>, QueryError> {
+        meter.record_work(0)?;
         match query {
             PageQuery::Single { query, is_first_version } => {
-                let mut page = self.read_pages(&|view| view.read_single_page(query))?.remove(0);
+                let read_page =
+                    |view: &AccountView| view.read_single_page(query, end_position, meter);
+                let mut page = self.read_pages(&read_page)?.remove(0);
                 if *is_first_version {
                     page.convert_to_first_version();
                 }
@@ -87,9 +101,10 @@ impl AccountView {
             }
             PageQuery::Batch(query) => {
                 // The first account may need none of the blocks or positions that have failed.
-                let pages = (self.read_pages(&|view| view.read_batch(query, query.accounts.len())))
-                    .or_else(|_| self.read_pages(&|view| view.read_batch(query, 1)))?;
-                Ok(StatementBatchQuery::encode_pages(&pages))
+                let mut read_accounts =
+                    |count| self.read_pages(&|view| view.read_batch(query, count, meter));
+                let pages = read_accounts(query.accounts.len()).or_else(|_| read_accounts(1))?;
+                Ok(StatementBatchQuery::encode_first_pages(&pages, QUERY_RESPONSE_BYTES_MAX))
             }
         }
     }
@@ -142,8 +157,14 @@ impl AccountView {
         QueryError::Unavailable(format!("cannot read the statements in {name}: {error}"))
     }
 
-    fn read_single_page(&self, query: &StatementQuery) -> Result<Vec<StatementPage>, QueryError> {
-        let find_position = |time: Option<_>| time.map(|time| self.find_position(time)).transpose();
+    fn read_single_page(
+        &self,
+        query: &StatementQuery,
+        end_position: Position,
+        meter: &ReadMeter<'_>,
+    ) -> Result<Vec<StatementPage>, QueryError> {
+        let find_position =
+            |time: Option<_>| time.map(|time| self.find_position(time, end_position)).transpose();
         let start = match find_position(query.since) {
             Err(QueryError::HistoryUnavailable { earliest_position, .. })
                 if query.from >= Some(earliest_position) =>
@@ -154,11 +175,14 @@ impl AccountView {
         };
         let start = query.from.max(start).unwrap_or_default();
         let ends = [query.to.map(|to| Position(to.0 + 1)), find_position(query.until)?];
-        let statement_end =
-            ends.into_iter().flatten().fold(self.head.extent.end_position, Position::min);
+        let statement_end = ends.into_iter().flatten().fold(end_position, Position::min);
         let start = start.min(statement_end);
-        let mut builder = PageBuilder::new(self);
-        builder.append_page(query.account, start..statement_end, query.limit)?;
+        let limits = PageLimits {
+            entry_count: query.limit as usize,
+            segment_count: SINGLE_SEGMENT_COUNT_MAX,
+        };
+        let mut builder = PageBuilder::new(self, meter, limits);
+        builder.append_pages(&[query.account], start..statement_end)?;
         builder.finish_pages()
     }
 
@@ -167,14 +191,17 @@ impl AccountView {
         &self,
         query: &StatementBatchQuery,
         account_count: usize,
+        meter: &ReadMeter<'_>,
     ) -> Result<Vec<StatementPage>, QueryError> {
-        let mut builder = PageBuilder::new(self);
-        for (index, &account) in query.accounts[..account_count].iter().enumerate() {
-            builder.append_page(account, query.get_positions(index), PAGE_ROW_COUNT_MAX)?;
-            if builder.is_full() {
-                break;
-            }
-        }
+        let limits = PageLimits {
+            entry_count: PAGE_ROW_COUNT_MAX as usize,
+            segment_count: BATCH_SEGMENT_COUNT_MAX,
+        };
+        let mut builder = PageBuilder::new(self, meter, limits);
+        let continued_count = usize::from(query.first_start > query.positions.start);
+        let (continued, others) = query.accounts[..account_count].split_at(continued_count);
+        builder.append_pages(continued, query.get_positions(0))?;
+        builder.append_pages(others, query.positions.clone())?;
         builder.finish_pages()
     }
 
@@ -241,11 +268,13 @@ impl AccountView {
             + usize::from(self.head.name.first_position <= position)
     }
 
-    /// Returns a position that divides the posted transactions before `time` from the others.
-    fn find_position(&self, time: CommitTime) -> Result<Position, QueryError> {
+    /// Returns a position that divides the posted transactions before `time` from the others. The positions from
+    /// `end` on do not affect it.
+    fn find_position(&self, time: CommitTime, end: Position) -> Result<Position, QueryError> {
         // Counts the segments that start before `time`.
+        let last_position = end.0.checked_sub(1).map(Position);
         let (mut count, mut count_max) =
-            (0, self.get_open_index() + usize::from(!self.head.is_empty()));
+            (0, last_position.map_or(0, |last| self.count_segments_through(last)));
         while count < count_max {
             let middle = count.midpoint(count_max);
             match self.open_segment(middle)?.extent.first_time < Some(time) {
@@ -256,10 +285,10 @@ impl AccountView {
         let segment = count.checked_sub(1).map(|index| self.open_segment(index)).transpose()?;
         let extent = segment.as_ref().map_or(Extent::default(), |segment| segment.extent);
         let has_gap = count <= self.get_open_index()
-            && extent.end_position < self.get_name(count).first_position;
+            && extent.end_position < self.get_name(count).first_position.min(end);
         if has_gap && extent.last_time < Some(time) {
             return Err(self.describe_gap(count, format!("for the time {time}")));
         }
-        segment.map_or(Ok(Position(0)), |segment| segment.find_end_before(time))
+        segment.map_or(Ok(Position(0)), |segment| segment.find_end_before(time, end))
     }
 }

@@ -3,23 +3,16 @@
 use std::cell::RefCell;
 use std::io;
 
-use lanecast_ledger::{AccountId, StatementPage};
+use lanecast_ledger::{AccountId, StatementEntry};
 use lanecast_protocol::{CommitTime, Position, QueryError};
 
 use crate::coverage::SegmentName;
 use crate::format::{
-    AccountCursor, AccountRecord, Extent, SegmentFile, TransactionKey, TransactionRecord,
-    build_error, decode_transactions,
+    AccountCursor, AccountRecord, BLOCK_BYTES, Extent, SegmentFile, Selection, TransactionKey,
+    TransactionRecord, build_error, decode_transactions,
 };
 use crate::page_reader::AccountView;
-
-/// An entry of a page whose transaction has not been read yet.
-#[derive(Clone, Copy)]
-pub(crate) struct PendingEntry {
-    pub position: Position,
-    pub page_index: usize,
-    pub entry_index: usize,
-}
+use crate::page_workers::ReadMeter;
 
 pub(crate) struct SegmentReader<'a> {
     pub view: &'a AccountView,
@@ -34,18 +27,28 @@ pub(crate) struct SegmentReader<'a> {
 }
 
 impl SegmentReader<'_> {
-    /// Adds the blocks that it reads to `block_count`.
+    /// Adds what it reads and decodes to `cost_bytes`.
     pub fn read_account(
         &self,
         account: AccountId,
-        block_count: &mut usize,
+        selection: &Selection,
+        cost_bytes: &mut usize,
     ) -> Result<Option<AccountRecord>, QueryError> {
-        let Some(file) = &self.file else {
-            return Ok(Some(self.view.open_records[&account].clone()));
+        let record = match &self.file {
+            Some(file) => file.read_account(
+                account,
+                selection,
+                &mut self.account_cursor.borrow_mut(),
+                cost_bytes,
+            ),
+            None => {
+                let AccountRecord { opening_balance, changes } = &self.view.open_records[&account];
+                selection
+                    .select_changes(*opening_balance, changes.iter().copied().map(Ok), cost_bytes)
+                    .map(Some)
+            }
         };
-        let record = file
-            .read_account(account, &mut self.account_cursor.borrow_mut(), block_count)
-            .map_err(|error| self.view.handle_read_error(self.index, &error))?;
+        let record = record.map_err(|error| self.view.handle_read_error(self.index, &error))?;
         // An account that a full segment lacks is opened later.
         Ok(record.or_else(|| self.name.is_full.then(AccountRecord::default)))
     }
@@ -74,26 +77,34 @@ impl SegmentReader<'_> {
             .map_err(|error| self.view.handle_read_error(self.index, &error))
     }
 
-    /// Gives the `entries` of `pages` their transactions. `entries` has those of each block, by its index.
+    /// Gives `entries` their transactions.
     pub fn complete_entries(
         &self,
-        entries: &[(usize, &[PendingEntry])],
-        pages: &mut [StatementPage],
+        entries: &mut [&mut StatementEntry],
+        meter: &ReadMeter<'_>,
     ) -> Result<(), QueryError> {
-        if let Some(file) = &self.file {
-            entries
-                .iter()
-                .for_each(|&(block_index, _)| file.prefetch_transaction_block(block_index));
+        entries.sort_by_cached_key(|entry| entry.position);
+        if entries.last().is_some_and(|last| last.position >= self.extent.end_position) {
+            let name = self.name.format_name();
+            return Err(QueryError::Unavailable(format!("a shorter file has replaced {name}")));
         }
-        for &(block_index, entries) in entries {
-            let last_position =
-                entries.iter().map(|entry| entry.position).max().unwrap_or_default();
-            self.read_transactions(block_index, last_position, |records| {
-                for &PendingEntry { position, page_index, entry_index } in entries {
-                    let index = records.binary_search_by_key(&position, |record| record.position);
+        let find_block = |entry: &StatementEntry| self.find_transaction_block(entry.position);
+        let blocks =
+            Vec::from_iter(entries.chunk_by_mut(|one, other| find_block(one) == find_block(other)));
+        if let Some(file) = &self.file {
+            blocks
+                .iter()
+                .for_each(|entries| file.prefetch_transaction_block(find_block(entries[0])));
+        }
+        for entries in blocks {
+            meter.record_work(BLOCK_BYTES)?;
+            let last_position = entries[entries.len() - 1].position;
+            self.read_transactions(find_block(entries[0]), last_position, |records| {
+                for entry in entries {
+                    let index =
+                        records.binary_search_by_key(&entry.position, |record| record.position);
                     let index = index.map_err(|_| build_error("an entry has no transaction"))?;
                     let TransactionRecord { time, client_id, id, .. } = records[index];
-                    let entry = &mut pages[page_index].entries[entry_index];
                     (entry.time, entry.client_id, entry.transaction_id) =
                         (time, client_id, id.to_vec());
                 }
@@ -103,13 +114,14 @@ impl SegmentReader<'_> {
         Ok(())
     }
 
-    /// Returns the position after the last posted transaction before `time`, or else the first one.
-    pub fn find_end_before(&self, time: CommitTime) -> Result<Position, QueryError> {
-        let is_before = |position, other| position < self.extent.end_position && other < Some(time);
+    /// Returns the position after the last posted transaction before `time` and `end`, or else the first one.
+    pub fn find_end_before(&self, time: CommitTime, end: Position) -> Result<Position, QueryError> {
+        let end = end.min(self.extent.end_position);
+        let is_before = |position, other| position < end && other < Some(time);
         let count =
             self.block_keys.partition_point(|&(position, other)| is_before(position, other));
         let Some(block_index) = count.checked_sub(1) else { return Ok(self.name.first_position) };
-        self.read_transactions(block_index, self.extent.end_position, |records| {
+        self.read_transactions(block_index, end, |records| {
             let last = records.iter().rfind(|record| is_before(record.position, record.time));
             Ok(Position(
                 last.ok_or_else(|| build_error("a block differs from its key"))?.position.0 + 1,

@@ -7,27 +7,24 @@ use std::cell::RefCell;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
-use std::sync::{Arc, Weak};
 
 use lanecast_ledger::Ledger;
 use lanecast_protocol::{
     BackfillRequest, Batch, ClientId, ClusterConfig, ClusterId, CommitTime, DeferredAnswer,
-    HistoryBatch, HistoryIndex, PayloadSplit, Position, QueryError, ResultCode, RuleVersion,
-    StateDigest, StateMachine, Transaction,
+    HistoryBatch, HistoryIndex, PayloadSplit, Position, QueryError, QueryReporter, ResultCode,
+    RuleVersion, StateDigest, StateMachine, Transaction,
 };
 use lanecast_storage::disk::Disk;
 
 use crate::balances::Balances;
 use crate::catalog::Catalog;
+use crate::page_queue::PageRequest;
 use crate::page_reader::PageQuery;
 use crate::verification::VerificationQuery;
-use crate::workers::{PageRequest, PeerRequest, Task, Workers};
-
-/// The most pages that are being read, in all and for one client.
-const REQUEST_COUNT_MAX: usize = 32;
-const CLIENT_REQUEST_COUNT_MAX: usize = 4;
+use crate::workers::{PeerRequest, Task, Workers};
 
 #[derive(Clone, Copy, Debug)]
 pub struct StatementOptions {
@@ -51,7 +48,6 @@ pub struct StatementLedger {
     /// Whether the indexer has completed the last `open_index`.
     is_open: Arc<AtomicBool>,
     pub(crate) workers: RefCell<Workers>,
-    requests: RefCell<Vec<(ClientId, Weak<()>)>>,
     /// Disconnects once the entries below the snapshot in progress are durable.
     pending_store: Option<Receiver<()>>,
 }
@@ -72,24 +68,8 @@ impl StatementLedger {
             catalog: catalog.clone(),
             is_open: Arc::default(),
             workers: RefCell::new(Workers::spawn(catalog, options)?),
-            requests: RefCell::default(),
             pending_store: None,
         })
-    }
-
-    fn acquire_permit(&self, client_id: ClientId) -> Result<Arc<()>, QueryError> {
-        let mut requests = self.requests.borrow_mut();
-        requests.retain(|(_, permit)| permit.strong_count() > 0);
-        let own_count = requests.iter().filter(|&&(other, _)| other == client_id).count();
-        if requests.len() >= REQUEST_COUNT_MAX || own_count >= CLIENT_REQUEST_COUNT_MAX {
-            return Err(QueryError::Unavailable(format!(
-                "the replica reads {REQUEST_COUNT_MAX} statements at once, and \
-                 {CLIENT_REQUEST_COUNT_MAX} for one client"
-            )));
-        }
-        let permit = Arc::new(());
-        requests.push((client_id, Arc::downgrade(&permit)));
-        Ok(permit)
     }
 
     fn submit_statement_query(
@@ -97,6 +77,7 @@ impl StatementLedger {
         client_id: ClientId,
         position: Position,
         mut query: PageQuery,
+        reporter: QueryReporter,
     ) -> Result<DeferredAnswer, QueryError> {
         let check_access = |account| self.ledger.check_read_access(client_id, account);
         query.get_accounts().first().copied().map_or(Ok(()), check_access)?;
@@ -109,9 +90,9 @@ impl StatementLedger {
                 query.accounts.truncate(readable.count());
             }
         }
-        let ((answer, receiver), permit) = (channel(), self.acquire_permit(client_id)?);
-        let request = PageRequest { query, answer, permit };
-        self.workers.borrow_mut().submit_page_request(position, request);
+        let (answer, receiver) = channel();
+        let request = PageRequest { client_id, end_position: position, query, answer, reporter };
+        self.workers.borrow_mut().submit_page_request(request);
         Ok(receiver)
     }
 
@@ -273,10 +254,21 @@ impl StateMachine for StatementLedger {
         position: Position,
         request: &[u8],
     ) -> Option<DeferredAnswer> {
+        self.defer_monitored_query(client_id, position, request, QueryReporter::default())
+    }
+
+    fn defer_monitored_query(
+        &self,
+        client_id: ClientId,
+        position: Position,
+        request: &[u8],
+        reporter: QueryReporter,
+    ) -> Option<DeferredAnswer> {
         let outcome = match VerificationQuery::decode(request) {
             Some(query) => query.and_then(|query| self.submit_verification_query(client_id, query)),
-            None => PageQuery::decode(request)?
-                .and_then(|query| self.submit_statement_query(client_id, position, query)),
+            None => PageQuery::decode(request)?.and_then(|query| {
+                self.submit_statement_query(client_id, position, query, reporter)
+            }),
         };
         Some(outcome.unwrap_or_else(|error| {
             let (answer, receiver) = channel();

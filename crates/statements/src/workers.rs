@@ -16,8 +16,8 @@ use crate::backfill::Backfill;
 use crate::balances::Balances;
 use crate::catalog::Catalog;
 use crate::indexer::Indexer;
-use crate::page_queue::PageQueue;
-use crate::page_reader::{AccountView, PageQuery};
+use crate::page_queue::{PageQueue, PageRequest};
+use crate::page_workers::{PageRead, spawn_readers};
 use crate::read_back::ReadBack;
 use crate::retry::{RETRY_INTERVAL_MAX, RetryLoop, Stopped};
 use crate::scrubber::Scrubber;
@@ -40,27 +40,12 @@ pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Further requests of peers are dropped.
 const PEER_REQUEST_COUNT_MAX: usize = 8;
 
-type AnswerSender = Sender<Result<Vec<u8>, QueryError>>;
+pub(crate) type AnswerSender = Sender<Result<Vec<u8>, QueryError>>;
 
 /// A request that needs only the catalog.
 pub(crate) enum PeerRequest {
     Chunk(Vec<u8>),
     Verification(VerificationQuery),
-}
-
-pub(crate) struct PageRequest {
-    pub query: PageQuery,
-    pub answer: AnswerSender,
-    /// The request counts against the limits while this exists.
-    pub permit: Arc<()>,
-}
-
-impl PageRequest {
-    pub fn send_answer(self, answer: Result<Vec<u8>, QueryError>) {
-        drop(self.permit);
-        // The query may have timed out.
-        self.answer.send(answer).ok();
-    }
 }
 
 pub(crate) enum Task {
@@ -74,11 +59,15 @@ pub(crate) enum Task {
     StoreOpenSegment(Sender<()>),
     /// Has the ID of a request in the [`PageQueue`].
     ReadPage(Position, u64),
+    /// Follows the release of a slot of the [`PageQueue`].
+    AssignSlot,
 }
 
+/// Tasks, and their size.
+type TaskGroup = (Vec<Task>, usize);
+
 pub(crate) struct Workers {
-    /// Each group of tasks with its size.
-    groups: Option<Sender<(Vec<Task>, usize)>>,
+    groups: Option<Arc<Sender<TaskGroup>>>,
     finished_sizes: Receiver<usize>,
     queued_bytes: usize,
     group: Vec<Task>,
@@ -89,6 +78,7 @@ pub(crate) struct Workers {
     page_queue: Arc<PageQueue>,
     is_stopped: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
+    readers: Vec<JoinHandle<()>>,
 }
 
 impl Workers {
@@ -128,19 +118,29 @@ impl Workers {
                 answer.send(reply).ok();
             }
         };
-        let (groups, group_receiver) = channel::<(Vec<Task>, usize)>();
+        let (groups, group_receiver) = channel::<TaskGroup>();
+        let groups = Arc::new(groups);
         let (size_sender, finished_sizes) = channel();
-        let (reads, read_receiver) = channel::<(AccountView, PageRequest)>();
         let page_queue = Arc::<PageQueue>::default();
+        let weak_groups = Arc::downgrade(&groups);
+        let (reads, readers) = spawn_readers(&page_queue, move || {
+            weak_groups.upgrade().and_then(|groups| groups.send((vec![Task::AssignSlot], 0)).ok());
+        })?;
         let retry_loop =
             RetryLoop { is_stopped: is_stopped.clone(), page_queue: page_queue.clone() };
         let run_indexer = move || {
-            let mut next_retry = Instant::now();
+            let (mut next_retry, mut next_position) = (Instant::now(), Position(0));
             loop {
                 match group_receiver.recv_timeout(RETRY_INTERVAL_MAX) {
                     Ok((tasks, group_bytes)) => {
                         for task in tasks {
-                            let Ok(()) = run_task(task, &mut indexer, &retry_loop, &reads) else {
+                            let Ok(()) = run_task(
+                                task,
+                                &mut indexer,
+                                &mut next_position,
+                                &retry_loop,
+                                &reads,
+                            ) else {
                                 return;
                             };
                         }
@@ -155,15 +155,8 @@ impl Workers {
                 }
             }
         };
-        let run_reader = move || {
-            for (mut view, request) in read_receiver {
-                let answer = view.answer_query(&request.query);
-                request.send_answer(answer);
-            }
-        };
         let threads = vec![
             thread::Builder::new().name("statement-index".to_owned()).spawn(run_indexer)?,
-            thread::Builder::new().name("statement-read".to_owned()).spawn(run_reader)?,
             thread::Builder::new().name("statement-donor".to_owned()).spawn(run_donor)?,
             thread::Builder::new().name("statement-scrub".to_owned()).spawn(run_scrubber)?,
             thread::Builder::new().name("statement-check".to_owned()).spawn(run_read_back)?,
@@ -183,6 +176,7 @@ impl Workers {
             page_queue,
             is_stopped,
             threads,
+            readers,
         })
     }
 
@@ -192,9 +186,11 @@ impl Workers {
         self.peer_requests.as_ref()?.try_send((request, answer)).ok().map(|()| receiver)
     }
 
-    /// Reads a page of the statements below `position`, which is that of the next batch.
-    pub fn submit_page_request(&mut self, position: Position, request: PageRequest) {
-        if let Some(request_id) = self.page_queue.push_request(request) {
+    /// The `end_position` of `request` must be that of the next batch.
+    pub fn submit_page_request(&mut self, request: PageRequest) {
+        assert!(!self.readers.iter().any(JoinHandle::is_finished), "a reader has panicked");
+        let position = request.end_position;
+        if let Some(request_id) = self.page_queue.push_request(Instant::now(), request) {
             self.submit_task(Task::ReadPage(position, request_id));
         }
     }
@@ -232,18 +228,28 @@ impl Drop for Workers {
         (self.groups, self.peer_requests) = (None, None);
         self.is_stopped.store(true, Ordering::Relaxed);
         self.threads.iter().for_each(|thread| thread.thread().unpark());
-        self.threads.drain(..).for_each(|thread| _ = thread.join());
+        self.threads.drain(..).chain(self.readers.drain(..)).for_each(|thread| _ = thread.join());
     }
 }
 
+/// `next_position` is that of the next batch, as long as a request in the [`PageQueue`] is indexed.
 fn run_task(
     task: Task,
     indexer: &mut Indexer,
+    next_position: &mut Position,
     retry_loop: &RetryLoop,
-    reads: &Sender<(AccountView, PageRequest)>,
+    reads: &Sender<PageRead>,
 ) -> Result<(), Stopped> {
+    let page_queue = &retry_loop.page_queue;
+    let assign_slot = |indexer: &mut Indexer, position| {
+        if let Some((request_id, request)) = page_queue.assign_slot() {
+            let view = indexer.build_view(request.query.get_accounts(), position);
+            reads.send((request_id, request, view)).expect("the readers have panicked");
+        }
+    };
     match task {
         Task::OpenIndex(position, config, is_open) => {
+            page_queue.refuse_indexed_requests();
             retry_loop.run_operation(|| indexer.open_index(position, &config))?;
             is_open.store(true, Ordering::Release);
         }
@@ -251,20 +257,24 @@ fn run_task(
             retry_loop.run_operation(|| indexer.load_directory(first_position, None))?;
             batch.assert_intact();
             indexer.index_transactions(first_position, time, batch.iter().zip(&results));
+            *next_position = Position(first_position.0 + results.len() as u64);
         }
         Task::ConfirmPositions(end) => indexer.confirm_positions(end),
         Task::DiscardUnconfirmedPositions => {
             retry_loop.run_operation(|| indexer.discard_unconfirmed_positions())?;
         }
-        Task::ReplaceBalances(balances) => indexer.replace_balances(balances),
+        Task::ReplaceBalances(balances) => {
+            page_queue.refuse_indexed_requests();
+            indexer.replace_balances(balances);
+        }
         Task::StoreOpenSegment(_completion) => indexer.store_open_segment(),
         Task::ReadPage(position, request_id) => {
             retry_loop.run_operation(|| indexer.load_directory(position, None))?;
-            if let Some(request) = retry_loop.page_queue.take_request(request_id) {
-                let view = indexer.build_view(request.query.get_accounts(), position);
-                reads.send((view, request)).expect("the reader has panicked");
-            }
+            *next_position = position;
+            page_queue.mark_indexed(request_id);
+            assign_slot(indexer, position);
         }
+        Task::AssignSlot => assign_slot(indexer, *next_position),
     }
     Ok(())
 }

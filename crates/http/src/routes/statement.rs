@@ -33,7 +33,7 @@ struct Parameters {
     since: Option<String>,
     /// The first commit time that is left out, in the same form.
     until: Option<String>,
-    /// The page ends with the transaction that brings it to this many entries: 1 to 10,000. The default
+    /// The page ends with or before the transaction that brings it to this many entries: 1 to 10,000. The default
     /// is 1,000.
     limit: Option<u32>,
     /// The epoch of the previous page, as its `next` states it.

@@ -300,6 +300,7 @@ impl<S: StateMachine> Replica<S> {
                 client.last_sequence = limiter.get_last_sequence(client.client_id);
                 outbox.send_response(session, response);
             }
+            outbox.receipt_sessions.extend(queue.poll_receipt(now).then_some(session));
             if queue.is_empty() {
                 self.query_queues.remove(&session);
             }

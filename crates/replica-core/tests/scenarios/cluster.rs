@@ -35,9 +35,12 @@ pub const LARGE_ANSWER_BYTES: usize = 256 << 10;
 /// Advances `CPU_TIME` by 10 ms.
 pub const SLOW_QUERY: &[u8] = b"slow";
 const REPLACEMENT_STREAM_ID_OFFSET: u64 = 1 << 59;
+/// Is never answered, and adds its reporter to `DEFERRED_REPORTERS`.
+pub const DEFERRED_QUERY: &[u8] = b"deferred";
 const ONE_WAY_DELAYS_MS: [u64; 3] = [0, 15, 40];
 
 thread_local! {
+    pub static DEFERRED_REPORTERS: std::cell::RefCell<Vec<QueryReporter>> = Default::default();
     pub static CPU_TIME: Cell<Duration> = Cell::default();
 }
 
@@ -176,6 +179,19 @@ impl StateMachine for Counter {
         is_supported.then(|| Box::new(Counter::new(self.name)) as _)
     }
 
+    fn defer_monitored_query(
+        &self,
+        _: ClientId,
+        _: Position,
+        request: &[u8],
+        reporter: QueryReporter,
+    ) -> Option<DeferredAnswer> {
+        (request == DEFERRED_QUERY).then(|| {
+            DEFERRED_REPORTERS.with_borrow_mut(|reporters| reporters.push(reporter));
+            std::sync::mpsc::channel().1
+        })
+    }
+
     fn answer_query(&self, _: ClientId, request: &[u8]) -> Result<Vec<u8>, QueryError> {
         if request == SLOW_QUERY {
             CPU_TIME.set(CPU_TIME.get() + Duration::from_millis(10));
@@ -255,6 +271,7 @@ pub struct Cluster {
     pub closed_sessions: Vec<SessionId>,
     /// The end of each session's last read pause.
     pub read_pause_ends_ms: BTreeMap<SessionId, u64>,
+    pub receipt_sessions: Vec<SessionId>,
     pub gateway_messages: Vec<NodeMessage>,
     /// The `snapshot_indexes` of the last retention report.
     pub reported_indexes: Vec<LogIndex>,
@@ -352,6 +369,7 @@ impl Cluster {
             unread_sessions: Vec::new(),
             closed_sessions: Vec::new(),
             read_pause_ends_ms: BTreeMap::new(),
+            receipt_sessions: Vec::new(),
             gateway_messages: Vec::new(),
             reported_indexes: Vec::new(),
             closed_stream_count: 0,
@@ -657,6 +675,7 @@ impl Cluster {
         for (session, duration) in outbox.read_pauses {
             self.read_pause_ends_ms.insert(session, self.now_ms + duration.as_millis() as u64);
         }
+        self.receipt_sessions.extend(outbox.receipt_sessions);
         self.closed_sessions.extend(outbox.closed_sessions);
         for (session, response) in outbox.responses {
             match response {

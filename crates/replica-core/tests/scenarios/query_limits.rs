@@ -2,7 +2,10 @@
 
 use lanecast_protocol::*;
 
-use crate::cluster::{CPU_TIME, Cluster, LARGE_ANSWER_BYTES, LARGE_QUERY, SLOW_QUERY};
+use crate::cluster::{
+    CPU_TIME, Cluster, DEFERRED_QUERY, DEFERRED_REPORTERS, LARGE_ANSWER_BYTES, LARGE_QUERY,
+    SLOW_QUERY,
+};
 
 const MIB_ANSWER_COUNT: usize = (1 << 20) / LARGE_ANSWER_BYTES;
 
@@ -95,4 +98,33 @@ fn session_that_is_not_read_gets_no_further_answer() {
     assert_eq!(count_answers_for(&mut cluster, 3000), MIB_ANSWER_COUNT);
     cluster.host.queued_bytes.clear();
     assert_eq!(count_answers_for(&mut cluster, 100), 20 - MIB_ANSWER_COUNT);
+}
+
+#[test]
+fn throttled_query_causes_receipts_and_one_that_waits_for_a_position_does_not() {
+    let mut cluster = start_cluster();
+    let throttled = send_queries(&mut cluster, (0, 1), Position(0), LARGE_QUERY, 1000);
+    send_queries(&mut cluster, (1, 2), Position(u64::MAX), b"small", 1);
+    send_queries(&mut cluster, (2, 3), Position(0), b"small", 1);
+    count_answers_for(&mut cluster, 550);
+    assert_eq!(cluster.receipt_sessions, [throttled; 5]);
+}
+
+#[test]
+fn deferred_query_waits_while_it_makes_progress_and_is_abandoned_with_its_session() {
+    let mut cluster = start_cluster();
+    let [stalled, closed] =
+        [0, 1].map(|id| send_queries(&mut cluster, (id, 1), Position(0), DEFERRED_QUERY, 1));
+    let reporters = DEFERRED_REPORTERS.take();
+    for _ in 0..10 {
+        reporters.iter().for_each(QueryReporter::report_progress);
+        assert_eq!(count_answers_for(&mut cluster, 500), 0);
+        assert_eq!(std::mem::take(&mut cluster.receipt_sessions).len(), 2);
+    }
+    cluster.deliver_input(Input::SessionClosed { session: closed });
+    assert_eq!(Vec::from_iter(reporters.iter().map(QueryReporter::is_abandoned)), [false, true]);
+    cluster.advance_time(1600);
+    let responses = cluster.take_responses(stalled);
+    assert!(matches!(responses[..], [Response::Error { kind: ErrorKind::Unavailable, .. }]));
+    assert!(reporters[0].is_abandoned() && cluster.receipt_sessions.is_empty());
 }

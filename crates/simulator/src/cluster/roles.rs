@@ -313,6 +313,7 @@ impl Cluster {
         let times = self.stage_times.entry(source).or_default();
         outbox.stage_samples.drain(..).for_each(|sample| times.record_sample(sample));
         outbox.read_pauses.drain(..).for_each(|(session, time)| self.pause_reading(session, time));
+        outbox.receipt_sessions.clear();
         self.effects.outbox = outbox;
     }
 }

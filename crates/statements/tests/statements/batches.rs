@@ -60,8 +60,7 @@ fn pages_equal_the_reference_for_any_range_and_order_of_accounts() {
             (Vec::from_iter(0..ACCOUNT_COUNT), Order::get_position(BATCH_COUNT));
         let query_count =
             check_batch(&replica, &order, build_batch_query(&accounts, Position(0)..end));
-        // With one entry per segment, each page ends at its limit of segments.
-        assert_eq!(query_count.unwrap() == 1, segment_entry_count > 1);
+        assert_eq!(query_count.unwrap(), 1);
         accounts.extend([7, 7, 8]);
         for length in [0, 1, 30, 200] {
             for start in [0, random.random_range(0..end.0 - length), end.0 - length] {

@@ -2,6 +2,7 @@
 
 mod backfill;
 mod batches;
+mod query_costs;
 mod support;
 
 use std::io::ErrorKind;

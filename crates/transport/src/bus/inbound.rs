@@ -21,7 +21,7 @@ use super::class_poller::ClassPoller;
 use super::ready_list::ReadyList;
 use super::request_limiter::RequestLimiter;
 use super::response_budget::{ResponseBudget, SessionShare};
-use super::shared_connection::SharedConnection;
+use super::shared_connection::{SharedConnection, State};
 use super::upload_receipts::UploadReceipts;
 use crate::access::{Peer, PeerClaim};
 use crate::admission::Permit;
@@ -155,6 +155,14 @@ impl InboundConnection {
         }
     }
 
+    /// Does nothing unless the client has enabled receipts, and no other frame waits for the socket.
+    pub fn send_receipt(&self, state: &mut State) {
+        if self.upload_receipts.is_enabled && state.get_queued_bytes() == 0 {
+            state.queue_message(Response::Receipt(state.received_message_count));
+            self.shared.changed.notify_one();
+        }
+    }
+
     /// Leaves input in the socket for `duration`, so that TCP throttles the peer.
     pub fn pause_reading(&mut self, duration: Duration) {
         self.read_pause = Some(Box::pin(sleep(duration)));
@@ -203,11 +211,8 @@ impl InboundConnection {
         } else if self.upload_receipts.is_enabled
             && matches!(result, Ok(ReadOutcome::Open { byte_count: 1.. }))
             && self.upload_receipts.record_partial_read(read_clock())
-            && state.get_queued_bytes() == 0
         {
-            let receipt = Response::Receipt(state.received_message_count);
-            state.queue_message(receipt);
-            shared.changed.notify_one();
+            self.send_receipt(&mut state);
         }
         match result {
             Ok(turn @ ReadOutcome::Open { .. }) => return turn,

@@ -161,6 +161,11 @@ impl Bus {
         for (session, response) in outbox.responses.drain(..) {
             is_over_limit |= self.queue_response(session, response);
         }
+        for session in outbox.receipt_sessions.drain(..) {
+            if let Some(inbound) = self.inbound.get(&session) {
+                inbound.send_receipt(&mut inbound.shared.lock_state());
+            }
+        }
         for (session, duration) in outbox.read_pauses.drain(..) {
             self.inbound
                 .get_mut(&session)

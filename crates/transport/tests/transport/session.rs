@@ -50,6 +50,25 @@ async fn carries_requests_and_responses_between_open_and_close() {
 }
 
 #[tokio::test]
+async fn receipt_of_a_role_reaches_only_a_client_that_has_enabled_receipts() {
+    let cluster = TestCluster::create();
+    let mut gateway = cluster.start_role(EAST_GATEWAY);
+    let connector = cluster.create_connector("bank-1");
+    let (mut reader, mut writer) = connector.connect(EAST_GATEWAY).await.unwrap();
+    let (session, _) = gateway.accept_session().await;
+    let build_outbox = || Outbox { receipt_sessions: vec![session], ..Outbox::default() };
+    gateway.bus.send(&mut build_outbox());
+    writer.queue_message(Request::EnableReceipts);
+    writer.queue_message(Request::Head);
+    writer.flush().await.unwrap();
+    gateway.receive_inputs(1).await;
+    gateway.bus.send(&mut build_outbox());
+    gateway.bus.close_session(session);
+    assert_eq!(reader.read_message().await.unwrap(), Some(Response::Receipt(1)));
+    assert_eq!(reader.read_message().await.unwrap(), None);
+}
+
+#[tokio::test]
 async fn close_session_delivers_the_queued_responses_first() {
     let cluster = TestCluster::create();
     let mut gateway = cluster.start_role(EAST_GATEWAY);
