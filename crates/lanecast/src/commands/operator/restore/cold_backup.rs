@@ -21,7 +21,10 @@ pub async fn plan_restore(epoch: NewEpoch<'_>, flags: &PlanFlags) -> Result<Rest
         let inventory = epoch.inventories.iter().find(|inventory| inventory.node == node.id);
         let lane_count = sources.iter().filter(|source| source.node == node.id).count();
         let state = match inventory.map(|inventory| &inventory.backup) {
-            Some(Some(_)) => format!("has the latest log of {lane_count} of the lanes"),
+            Some(Some(_)) if lane_count == 0 => "has the latest log of 0 of the lanes".to_owned(),
+            Some(Some(_)) => {
+                format!("has the latest log of {lane_count} of the lanes, and must start")
+            }
             Some(None) => "is empty, and copies its lanes".to_owned(),
             None => "has no inventory, and must start empty".to_owned(),
         };
