@@ -1,4 +1,4 @@
-"""The HTTP API and the command line behind one interface. Neither retries a request."""
+"""The HTTP API and the command line behind one interface. Neither repeats a submission."""
 
 import json
 import re
@@ -88,6 +88,12 @@ class HttpInterface:
         if len(postings) == 1:
             return [self._send_request("/v1/transactions", postings[0])]
         answer = self._send_request("/v1/batches", {"transactions": postings})
+        if "index" in answer:
+            # The invalid postings have kept the others from being submitted.
+            indexes = {error["index"] for error in (answer, *answer.get("further_errors", ()))}
+            others = [posting for index, posting in enumerate(postings) if index not in indexes]
+            outcomes = iter(self.submit_postings(others) if others else ())
+            return [answer if i in indexes else next(outcomes) for i in range(len(postings))]
         return list(answer.get("outcomes", [answer] * len(postings)))
 
     def look_up_ids(

@@ -67,7 +67,7 @@ pub(super) async fn submit_transaction(
 
 /// Submit up to 10,000 transactions
 ///
-/// If the form of one is invalid, none is submitted. Otherwise each has its own outcome: a batch is not atomic.
+/// If one is invalid, none is submitted. Otherwise each has its own outcome: a batch is not atomic.
 /// Repeating the request is always safe.
 #[utoipa::path(post, path = "/v1/batches", request_body = Batch, responses(
     (status = 200, body = schemas::BatchOutcomes, description = "All are acknowledged. Check each `result`."),
