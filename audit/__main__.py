@@ -10,7 +10,7 @@ import sys
 import tempfile
 import time
 import traceback
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 from random import Random
 
@@ -25,6 +25,7 @@ from audit.faults.schedule import (
 )
 from audit.record import Record, load_record, save_record
 from audit.recording.cluster import Cluster, Timeouts, record_procedure, wait_until_ready
+from audit.recording.java_interface import JavaBridge
 from audit.recording.load import Load
 from audit.recording.phases import finish_recording, start_recording
 
@@ -55,6 +56,7 @@ def parse_arguments() -> argparse.Namespace:
         metavar="RATIO",
         help="measure the capacity, and add a bulk load of this part of it",
     )
+    add("--java-classpath", metavar="PATH", help="also use the Java client: its JAR and Jackson")
     add("--node-cpu-count", type=int, metavar="N", help="reserve this many CPUs for the nodes")
     add("--no-mounts", action="store_true", help="use no loop devices, even as root")
     add("--output-directory", type=Path, help="a new directory that keeps the record and the logs")
@@ -67,7 +69,7 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("give either the binary or --check")
     if (arguments.cluster is None) != (arguments.duration is None):
         parser.error("--cluster and --duration require each other")
-    for name in ("steps", "next_binary", "capacity_ratio", "node_cpu_count"):
+    for name in ("steps", "next_binary", "capacity_ratio", "node_cpu_count", "java_classpath"):
         if arguments.cluster and getattr(arguments, name):
             parser.error(f"--{name.replace('_', '-')} cannot be used with --cluster")
     if set(arguments.steps or ()) & set(UPGRADE_STEPS) and not arguments.next_binary:
@@ -110,6 +112,8 @@ def record_new_cluster(arguments: argparse.Namespace, record: Record, directory:
         if count := arguments.node_cpu_count:
             os.sched_setaffinity(0, local.node_cpus[count:])
             del local.node_cpus[count:]
+        if arguments.java_classpath:
+            local.java_bridge = cleanup.enter_context(closing(JavaBridge(arguments.java_classpath)))
         if arguments.capacity_ratio:
             Timeouts.procedure_s = BULK_PROCEDURE_TIMEOUT_S
         step_names = arguments.steps or [DEFAULT_STEPS]

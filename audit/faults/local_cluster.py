@@ -16,6 +16,7 @@ from pathlib import Path
 from audit.faults import proxy
 from audit.faults.disk import Disk
 from audit.recording.cluster import Cluster, ProcedureError
+from audit.recording.java_interface import JavaBridge
 
 REGIONS = ("east", "central", "west")
 BANK_NAMES = [f"bank-{number}" for number in range(1, 7)]
@@ -56,6 +57,7 @@ class LocalCluster:
         self.has_images = has_images
         self.disks: dict[str, Disk] = {}
         self.next_binary: Path | None = None
+        self.java_bridge: JavaBridge | None = None
         self.node_binaries: dict[str, Path] = {}
         self.node_cpus = sorted(os.sched_getaffinity(0))
         self.archive_directory = directory / "archive"

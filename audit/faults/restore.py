@@ -122,6 +122,7 @@ def resume_old_subscriptions(recorder: Recorder, old_epoch: int, old_end_positio
     resume_position = recorder.cluster.read_epochs()[-1].first_position
     operator, bank = recorder.identities[:2]
     clients = recorder.create_clients(operator) + recorder.create_command_clients(bank, 10)[:1]
+    clients += recorder.create_java_clients()[:1]
     positions = (resume_position, resume_position + 1, old_end_position)
 
     def resume_client(client: RecordingClient) -> None:

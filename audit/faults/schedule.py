@@ -91,6 +91,7 @@ def record_local_run(
     names = [*BANK_NAMES, "auditor"]
     bulk_load = BulkLoad(cluster, capacity_ratio) if capacity_ratio else None
     recorder = start_recording(cluster, record, names, is_cluster_disposable=True)
+    recorder.java_bridge = local.java_bridge
     recorder.generator.dating_client_ids = recorder.generator.owner_ids[-DATING_BANK_COUNT:]
     if bulk_load:
         recorder.bulk_load = bulk_load

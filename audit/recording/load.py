@@ -14,9 +14,11 @@ from audit.recording.bulk_load import BulkLoad
 from audit.recording.client import RecordingClient
 from audit.recording.cluster import Cluster, Identity, record_procedure, sample_status
 from audit.recording.interfaces import CommandLineInterface, HttpInterface
+from audit.recording.java_interface import JavaBridge, JavaInterface
 from audit.recording.postings import PostingGenerator
 
 BATCH_SIZE_MAX = 500
+JAVA_RATE = 40
 
 
 @dataclass
@@ -28,6 +30,18 @@ class Recorder:
     generator: PostingGenerator
     identities: list[Identity]
     bulk_load: BulkLoad | None = None
+    java_bridge: JavaBridge | None = None
+
+    def create_java_clients(self) -> list[RecordingClient]:
+        """Return clients of the second bank and of the last one, which opts in to dates."""
+        if not self.java_bridge:
+            return []
+        banks = [each for each in self.identities if not can_read_all(each.client_id)]
+        # The first bank may be the one whose delivery gaps are measured.
+        return [
+            RecordingClient(JavaInterface(bank, self.cluster, self.java_bridge), self.record)
+            for bank in (banks[1], banks[-1])
+        ]
 
     def create_command_clients(self, identity: Identity, timeout_s: int) -> list[RecordingClient]:
         """Return one command-line client per region."""
@@ -93,6 +107,10 @@ class Load:
             clients = recorder.create_clients(identity) * 4
             clients += recorder.create_command_clients(identity, timeout_s=1)
             self._start_thread(partial(self._run_statement_reader, clients))
+        for client in recorder.create_java_clients():
+            self._start_thread(partial(self._run_submitter, [client], JAVA_RATE))
+            for function in (self._run_reader, self._run_statement_reader, self._run_subscriber):
+                self._start_thread(partial(function, [client]))
 
     def start_client(self, identity: Identity, rate: float) -> None:
         create_clients = partial(self._recorder.create_clients, identity)

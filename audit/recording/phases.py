@@ -96,6 +96,9 @@ def finish_recording(recorder: Recorder, rng: Random) -> None:
     rng.choice(recorder.create_clients(bank)).read_stream(
         record.first_position, epoch, follow=False, duration_s=HISTORY_TIMEOUT_S
     )
+    for client in recorder.create_java_clients():
+        with record_procedure(record, "the Java client submits and reads after the faults"):
+            retry_until_success(partial(_check_java_client, recorder, client, rng))
     with record_procedure(record, "the whole order is readable, and every replica applies it"):
         client = rng.choice(recorder.create_command_clients(operator, timeout_s=10))
         if recorder.bulk_load:
@@ -103,6 +106,16 @@ def finish_recording(recorder: Recorder, rng: Random) -> None:
         retry_until_success(partial(_extend_order, recorder, client, epoch))
         if recorder.bulk_load:
             recorder.bulk_load.finish_check(record)
+
+
+def _check_java_client(recorder: Recorder, client: RecordingClient, rng: Random) -> None:
+    generator = recorder.generator
+    attempts = [a for a in recorder.record.submissions if a.client_id == client.client_id]
+    postings = [Posting(a.transaction_id, a.payload) for a in attempts if a.position][-20:]
+    _submit_to_completion(client, postings)
+    _read_all_balances(client, rng.sample(generator.get_accounts(client.client_id), 8))
+    position = max(recorder.record.first_position, recorder.get_recent_position() - 2000)
+    _read_history(client, position, recorder.cluster.read_current_epoch())
 
 
 def _extend_order(recorder: Recorder, client: RecordingClient, epoch: int) -> None:
