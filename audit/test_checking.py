@@ -299,7 +299,7 @@ FALSIFICATIONS: list[tuple[Rule, Falsification]] = [
     (Rule.LEDGER_RESULT, change_entry("order", 15, result="posted")),
     # The payer posts a part, and reuses a number.
     (Rule.LEDGER_RESULT, change_entry("order", 10, client_id=2)),
-    (Rule.LEDGER_RESULT, change_entry("order", 11, payload=LATER_ROWS[0].payload)),
+    (Rule.LEDGER_RESULT, change_entry("order", 19, payload=LATER_ROWS[0].payload, result="posted")),
     (Rule.LEDGER_RESULT, change_entry("order", 16, time_ms=27_199)),
     (Rule.LEDGER_RESULT, change_entry("order", 19, result="overdraft_limit_exceeded")),
     (Rule.BALANCE_VALUE, change_entry("balance_reads", 0, position=21)),

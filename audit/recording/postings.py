@@ -152,10 +152,10 @@ class PostingGenerator:
             operation = {key: reservation[key] for key in ("debit", "credit", "hold")}
             if name == "post":
                 amount = reservation["amount"]
-                operation["amount"] = rng.choice((amount, rng.randint(0, amount * 11 // 10)))
+                operation["amount"] = rng.choice((amount, rng.randint(0, amount * 13 // 10)))
             return operation | {"operation": name}
         # The few low numbers make some holds collide with open and ended ones.
-        number = rng.randrange(rng.choice((25, 10**6)))
+        number = rng.randrange(rng.choice((8, 10**6, 10**6)))
         reservation = self._generate_leg(rng, client_id) | {"hold": number}
         payee_index = (reservation["credit"] - self._first_account) // ACCOUNTS_PER_OWNER
         for owner_id in {client_id, self.owner_ids[payee_index]}:

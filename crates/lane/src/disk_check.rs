@@ -38,6 +38,7 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a node that has its quorum still waits for the other recovery peers, from its start.
 const OPTIONAL_PEER_TIMEOUT: Duration = Duration::from_millis(700);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// The other replicas of a region are asked only after `OPTIONAL_PEER_TIMEOUT`.
 const REGION_REPLICA_COUNT_MAX: usize = 3;
 
 /// Whether the data directory is an initial member of the node's generation. It is set once that is known,
@@ -89,6 +90,10 @@ pub struct DiskCheck {
     nonce: u64,
     /// The aggregators and replicas, each with whether it has answered.
     observers: BTreeMap<Endpoint, bool>,
+    /// The replicas that are not yet in `observers`.
+    spare_replicas: Vec<Endpoint>,
+    /// For each replica, its region, or its own index if fewer than three regions have replicas.
+    replica_groups: BTreeMap<NodeId, usize>,
     /// The latest answer of each lane node.
     peer_answers: BTreeMap<NodeId, Vec<MemberProbeReply>>,
     frontiers: BTreeMap<LaneId, LogEnd>,
@@ -110,6 +115,8 @@ impl DiskCheck {
             synced_records: recovery.synced_records,
             nonce,
             observers: BTreeMap::new(),
+            spare_replicas: Vec::new(),
+            replica_groups: BTreeMap::new(),
             peer_answers: BTreeMap::new(),
             frontiers: BTreeMap::new(),
             next_request: now,
@@ -121,13 +128,21 @@ impl DiskCheck {
     /// Selects the aggregators and replicas to ask. Call it before [`DiskCheck::poll`].
     pub fn update_config(&mut self, config: &ClusterConfig, node: &NodeConfig) {
         let mut replica_counts = vec![0; config.regions.len()];
-        let replicas = config.rank_endpoints_for_node(Role::Replica, node).into_iter();
-        let replicas = replicas.filter(|replica| {
+        let replicas = config.rank_endpoints_for_node(Role::Replica, node);
+        let get_region = |replica: &Endpoint| config.get_region_index(replica.node);
+        let has_three_regions = BTreeSet::from_iter(replicas.iter().map(get_region)).len() >= 3;
+        let groups = replicas.iter().enumerate().map(|(index, replica)| {
+            (replica.node, if has_three_regions { get_region(replica) } else { index })
+        });
+        self.replica_groups = groups.collect();
+        let (replicas, spare_replicas): (Vec<_>, _) = replicas.into_iter().partition(|replica| {
             let replica_count = &mut replica_counts[config.get_region_index(replica.node)];
             *replica_count += 1;
             *replica_count <= REGION_REPLICA_COUNT_MAX
         });
-        let observers = replicas.chain(config.rank_endpoints_for_node(Role::Aggregator, node));
+        self.spare_replicas = spare_replicas;
+        let observers =
+            replicas.into_iter().chain(config.rank_endpoints_for_node(Role::Aggregator, node));
         let add_state = |observer| (observer, self.observers.get(&observer) == Some(&true));
         self.observers = observers.map(add_state).collect();
     }
@@ -289,6 +304,9 @@ impl DiskCheck {
             self.optional_peer_deadline = self.optional_peer_deadline + delay;
         }
         self.next_request = now + REQUEST_INTERVAL;
+        if now >= self.optional_peer_deadline {
+            self.observers.extend(self.spare_replicas.drain(..).map(|replica| (replica, false)));
+        }
         let peers = peers.iter().map(|&node| Endpoint { node, role: Role::Lane });
         for recovery_peer in peers.chain(self.observers.keys().copied()) {
             let (nonce, incarnation) = (self.nonce, self.synced_records.incarnation);
@@ -321,8 +339,9 @@ impl DiskCheck {
     }
 
     /// Returns whether a lane that runs without `member` has answered, or else the processes without
-    /// which nothing is delivered: a majority of the lane, an aggregator and two replicas, or one of only
-    /// two. Two replicas have confirmed each result, so of three, one that answers has seen it. A lane that has held no election needs only its members.
+    /// which nothing is delivered: a majority of the lane, an aggregator and a replica. While a member is absent,
+    /// two of `replica_groups` must answer, since one may have been away with it. A lane that has held no
+    /// election needs only its members.
     fn has_quorum(&self, member: &Member) -> bool {
         let (lane, own_node) = (member.get_lane(), member.get_id().node);
         let has_answered = |node: &NodeId| {
@@ -333,12 +352,17 @@ impl DiskCheck {
             || is_node_majority(member.get_members().iter(), has_answered);
         let terms = self.iter_answers(lane).map(|(_, answer)| answer.term);
         let is_new_lane = terms.chain([member.get_term()]).all(|term| term == Term::default());
-        let has_observers =
-            [(Role::Aggregator, 1), (Role::Replica, 2)].into_iter().all(|(role, count)| {
-                let observers = self.observers.iter().filter(|(observer, _)| observer.role == role);
-                let required_count = count.min(observers.clone().count().div_ceil(2));
-                observers.filter(|&(_, &has_answered)| has_answered).count() >= required_count
-            });
+        let iter_observers =
+            |role| self.observers.iter().filter(move |(observer, _)| observer.role == role);
+        let has_role =
+            |role| iter_observers(role).map(|(_, &has_answered)| has_answered).max() != Some(false);
+        let replicas = iter_observers(Role::Replica).filter(|&(_, &has_answered)| has_answered);
+        let groups =
+            BTreeSet::from_iter(replicas.map(|(replica, _)| self.replica_groups[&replica.node]));
+        let has_witness = groups.len() >= 2
+            || self.replica_groups.len() < 3
+            || member.get_members().iter().all(has_answered);
+        let has_observers = has_role(Role::Aggregator) && has_role(Role::Replica) && has_witness;
         self.has_other_majority(member) || (has_lane_majority && (is_new_lane || has_observers))
     }
 
@@ -365,7 +389,8 @@ impl DiskCheck {
         } else {
             tracing::warn!(
                 ?lane_peers,
-                "waiting for answers from a majority of each lane, an aggregator and two replicas, or one of two"
+                "waiting for answers from a majority of each lane, an aggregator and a replica; \
+                 while a member is absent, from a second replica, in another region if three have replicas"
             );
         }
     }

@@ -105,12 +105,17 @@ fn disk_rolled_back_in_place_elects_nobody_while_the_replicas_start_late() {
 /// A false confirmation stands for a proof that has returned together with the disk.
 #[test]
 fn rolled_back_disk_that_counts_as_proven_elects_nobody_beside_one_outdated_replica() {
-    let topology = Topology { replica_count: 3, ..build_single_lane_topology() };
+    [3, 6].into_iter().for_each(check_rollback_beside_outdated_region);
+}
+
+fn check_rollback_beside_outdated_region(replica_count: usize) {
+    let topology = Topology { replica_count, ..build_single_lane_topology() };
     let mut cluster = Cluster::start(separate_roles(topology), 1);
     let ([_, lagging, holder], replicas) =
         (get_members(&cluster), cluster.list_nodes_with_role(Role::Replica));
     cluster.crash_node(lagging);
-    cluster.crash_node(replicas[2]);
+    let outdated_replicas = Vec::from_iter(replicas.iter().copied().skip(2).step_by(3));
+    outdated_replicas.iter().for_each(|&replica| cluster.crash_node(replica));
     cluster.run_for(Duration::from_millis(200));
     let snapshot = cluster.take_disk_snapshot(holder);
     let call = cluster.submit_to_lane(LANE);
@@ -121,7 +126,7 @@ fn rolled_back_disk_that_counts_as_proven_elects_nobody_beside_one_outdated_repl
     cluster.restore_disk(holder, &snapshot, RestoreMode::InPlace);
 
     for nodes in [
-        [cluster.list_nodes_with_role(Role::Aggregator), vec![lagging, holder, replicas[2]]]
+        [cluster.list_nodes_with_role(Role::Aggregator), vec![lagging, holder], outdated_replicas]
             .concat(),
         vec![replicas[0]],
     ] {
@@ -131,6 +136,27 @@ fn rolled_back_disk_that_counts_as_proven_elects_nobody_beside_one_outdated_repl
         assert_no_election(&mut cluster, &[lagging, holder]);
     }
     assert_recovery(&mut cluster);
+}
+
+#[test]
+fn restarted_member_needs_no_particular_replicas() {
+    // With an absent member any two replicas suffice, and otherwise any one.
+    for (absent_count, replica_indexes) in [(1, 0..2), (1, 3..5), (1, 6..8), (0, 0..1), (0, 7..8)] {
+        let topology =
+            Topology { region_count: 1, replica_count: 8, ..build_single_lane_topology() };
+        let mut cluster = Cluster::start(separate_roles(topology), 1);
+        let (members, replicas) =
+            (get_members(&cluster), cluster.list_nodes_with_role(Role::Replica));
+        cluster.stop_all_nodes();
+        let aggregators = cluster.list_nodes_with_role(Role::Aggregator);
+        for &node in
+            [&members[absent_count..], &aggregators, &replicas[replica_indexes]].concat().iter()
+        {
+            cluster.start_node(node);
+        }
+        cluster
+            .wait_until(TIMEOUT, "a member leads", |cluster| cluster.find_leader(LANE).is_some());
+    }
 }
 
 /// Commits a posting on the leader and one follower, and restores that follower from an older copy.

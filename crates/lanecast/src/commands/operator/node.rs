@@ -199,15 +199,9 @@ fn replace_machine(
     if let Ok(_) | Err(ConnectError::Rejected(_) | ConnectError::CertificateRejected(_)) = outcome {
         bail!("{name} still answers at {}; stop it for good first", node.address);
     }
-    if !same_disk
-        && !discard_ids
-        && let Some(lane) = super::lane::find_lane_without_ids(&prober, node.id)
-    {
-        bail!(
-            "nothing was changed: the members of lane {lane} that answer still copy or compare IDs, as after an \
-             upgrade, so {name} may have the only valid ones. Start it or another member, or move its disk and pass \
-             --same-disk. If that disk is lost, pass --discard-ids; a retry of an ID that only it had is then paid again"
-        );
+    let is_disk_stated = same_disk || discard_ids;
+    if !is_disk_stated {
+        check_remaining_ids(&prober, node).context("nothing was changed")?;
     }
     ensure!(
         metrics_address.is_some() || node.metrics_address.is_none(),
@@ -240,6 +234,11 @@ fn replace_machine(
         );
         return Ok(ExitCode::FAILURE);
     }
+    // The other members may have been stopped at the first check.
+    if !is_disk_stated {
+        check_remaining_ids(&Prober::open(&flags)?, &node)
+            .with_context(|| format!("{name} has no valid certificate yet"))?;
+    }
     let (mut editor, subject) = (flags.open_current_editor()?, Subject::for_node(&node));
     let current = find_node(&mut editor.config, &name)?;
     ensure!(
@@ -254,6 +253,17 @@ fn replace_machine(
     }
     print_start_command(&name, same_disk);
     Ok(ExitCode::SUCCESS)
+}
+
+/// Fails if the disk of `node` may have the only valid IDs of one of its lanes.
+fn check_remaining_ids(prober: &Prober, node: &NodeConfig) -> Result<()> {
+    let Some(lane) = super::lane::find_lane_without_ids(prober, node.id) else { return Ok(()) };
+    bail!(
+        "the members of lane {lane} that answer still copy or compare IDs, as after an upgrade, so {} may \
+         have the only valid ones. Start another member, or keep its disk and pass --same-disk. If that disk \
+         is lost, pass --discard-ids; a retry of an ID that only it had is then paid again",
+        node.name
+    )
 }
 
 /// Returns the file that exists from the revocation of a replaced lane node until its new certificate.
