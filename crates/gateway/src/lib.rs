@@ -212,7 +212,7 @@ impl Gateway {
         }
         self.drain_queues(now, outbox);
         self.order.poll(now, outbox);
-        self.results.poll(now, outbox);
+        self.results.poll(now, &mut self.sessions, outbox);
         let terms = self.get_credit_terms(now);
         let is_any_waiting =
             self.sessions.flush_answers(now, &terms, &mut self.status_hold, outbox)
@@ -337,7 +337,7 @@ impl Gateway {
                 self.status_hold.record_results(now, self.results.get_applied_end());
             }
             GatewayMessage::ResultLookupReply { ref results, .. } => {
-                self.results.handle_lookup_reply(results, &mut self.sessions);
+                self.results.handle_lookup_reply(now, source, results, &mut self.sessions);
                 self.lookups.handle_results(results);
             }
             GatewayMessage::IdQueryReply(ref reply) => {

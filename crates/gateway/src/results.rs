@@ -3,9 +3,10 @@
 //! Recent results come from a subscription to replicas. Older ones, which retries need, are looked
 //! up. An acknowledgement waits for its result only as `status_hold` allows.
 
+mod old_results;
 mod window;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use lanecast_merge::Subscription;
@@ -15,16 +16,11 @@ use lanecast_protocol::{
 };
 
 use super::sessions::{Attempt, Sessions};
+use old_results::OldResults;
 use window::ResultWindow;
 
 /// The most attempts that wait for the replicas to apply them. Later ones get no result.
 const WAITER_COUNT_MAX: usize = 1 << 22;
-/// The most attempts that wait for a lookup. Beyond it, those with the lowest positions get no result.
-const LOOKUP_COUNT_MAX: usize = 1 << 20;
-/// The most positions in one lookup message.
-const LOOKUP_MESSAGE_COUNT_MAX: usize = 1 << 14;
-/// The most lookups that are repeated at one renewal.
-const REPEAT_COUNT_MAX: usize = 4 * LOOKUP_MESSAGE_COUNT_MAX;
 
 pub struct ResultTracker {
     subscription: Subscription,
@@ -32,15 +28,8 @@ pub struct ResultTracker {
     /// The attempts that were at or past the end of the window, in the order of their statuses.
     /// That is nearly the order of their positions; one that is out of order waits a little longer.
     waiters: VecDeque<Checked<(Position, Attempt)>>,
-    /// The attempts before the start of the window. The key of each is its position.
-    lookups: BTreeMap<Position, Vec<Checked<Attempt>>>,
-    lookup_count: usize,
-    unsent_lookups: Vec<Position>,
-    /// Where the next repeat starts, so that positions which no replica has do not block the others.
-    repeat_start: Position,
-    /// Each repeat of a lookup also goes to the next of these: after a restore from a snapshot, the
-    /// nearest replicas may lack old results.
-    fallback_replicas: VecDeque<Endpoint>,
+    /// The attempts before the start of the window.
+    old_results: OldResults,
     order_end: Position,
     /// The highest end that a replica had reported at the last `poll_replica_outage`.
     polled_end: Position,
@@ -48,24 +37,14 @@ pub struct ResultTracker {
 
 impl ResultTracker {
     pub fn new(config: &ClusterConfig, node: &NodeConfig, now: Timestamp) -> ResultTracker {
-        ResultTracker::with_subscription(Subscription::for_replicas(
-            config,
-            node,
-            Role::Gateway,
-            now,
-        ))
-    }
-
-    fn with_subscription(subscription: Subscription) -> ResultTracker {
+        let subscription = Subscription::for_replicas(config, node, Role::Gateway, now);
+        let mut old_results = OldResults::default();
+        old_results.replicas = subscription.iter_producers().collect();
         ResultTracker {
-            fallback_replicas: subscription.iter_producers().collect(),
             subscription,
             window: ResultWindow::default(),
             waiters: VecDeque::new(),
-            lookups: BTreeMap::new(),
-            lookup_count: 0,
-            unsent_lookups: Vec::new(),
-            repeat_start: Position(0),
+            old_results,
             order_end: Position(0),
             polled_end: Position(0),
         }
@@ -75,7 +54,7 @@ impl ResultTracker {
     pub fn update_replicas(&mut self, config: &ClusterConfig, node: &NodeConfig, now: Timestamp) {
         self.window = ResultWindow::default();
         self.subscription = Subscription::for_replicas(config, node, Role::Gateway, now);
-        self.fallback_replicas = self.subscription.iter_producers().collect();
+        self.old_results.replicas = self.subscription.iter_producers().collect();
     }
 
     /// Returns the highest position that a replica has reported as its end.
@@ -89,7 +68,7 @@ impl ResultTracker {
         let end = Position(self.subscription.get_stream_end());
         let is_stalled =
             std::mem::replace(&mut self.polled_end, end) >= end && end < self.order_end;
-        !self.fallback_replicas.is_empty()
+        !self.old_results.replicas.is_empty()
             && (is_stalled || self.subscription.iter_current(now).next().is_none())
     }
 
@@ -106,7 +85,7 @@ impl ResultTracker {
 
     /// Returns the replica to ask after `timeout_count` others: the current ones, then each in turn.
     pub fn select_replica(&self, now: Timestamp, timeout_count: usize) -> Option<Endpoint> {
-        let others = self.fallback_replicas.iter().copied().cycle();
+        let others = self.old_results.replicas.iter().copied().cycle();
         self.subscription.iter_current(now).chain(others).nth(timeout_count)
     }
 
@@ -123,14 +102,7 @@ impl ResultTracker {
         } else if position >= window.end && self.waiters.len() < WAITER_COUNT_MAX {
             self.waiters.push_back(Checked::new((position, attempt)));
         } else if position < window.start {
-            if self.lookup_count == LOOKUP_COUNT_MAX
-                && let Some(&lowest) = self.lookups.keys().next()
-            {
-                self.finish_lookup(lowest, None, sessions);
-            }
-            self.lookups.entry(position).or_default().push(Checked::with_key(position, attempt));
-            self.lookup_count += 1;
-            self.unsent_lookups.push(position);
+            self.old_results.add_attempt(position, attempt, sessions);
         } else {
             sessions.finish_result(attempt, None);
         }
@@ -166,94 +138,19 @@ impl ResultTracker {
 
     pub fn handle_lookup_reply(
         &mut self,
+        now: Timestamp,
+        source: Endpoint,
         results: &[(Position, ResultCode, Option<CommitTime>)],
         sessions: &mut Sessions,
     ) {
-        for (position, result, _) in results {
-            self.finish_lookup(*position, Some(*result), sessions);
-        }
+        self.old_results.handle_reply(now, source, results, sessions);
     }
 
-    fn finish_lookup(
-        &mut self,
-        position: Position,
-        result: Option<ResultCode>,
-        sessions: &mut Sessions,
-    ) {
-        for attempt in self.lookups.remove(&position).into_iter().flatten() {
-            self.lookup_count -= 1;
-            sessions.finish_result(attempt.read_with_key(position), result);
-        }
-    }
-
-    /// Renews the subscription and sends lookups. Unanswered ones are repeated at each renewal.
-    pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        let renewals = self.subscription.poll_renewals(now);
-        let mut fallback = None;
-        if !renewals.is_empty() {
-            if self.lookups.len() > self.unsent_lookups.len() && !self.fallback_replicas.is_empty()
-            {
-                self.fallback_replicas.rotate_left(usize::from(self.repeat_start == Position(0)));
-                fallback = self.fallback_replicas.front().copied();
-            }
-            self.unsent_lookups.clear();
-            let mut positions =
-                self.lookups.range(self.repeat_start..).map(|(&position, _)| position);
-            self.unsent_lookups.extend(positions.by_ref().take(REPEAT_COUNT_MAX));
-            self.repeat_start = positions.next().unwrap_or(Position(0));
-        }
-        for replica in renewals {
+    /// Renews the subscription and sends lookups.
+    pub fn poll(&mut self, now: Timestamp, sessions: &mut Sessions, outbox: &mut Outbox) {
+        for replica in self.subscription.poll_renewals(now) {
             outbox.send_message(replica, ReplicaMessage::ResultsRequest);
         }
-        for positions in self.unsent_lookups.chunks(LOOKUP_MESSAGE_COUNT_MAX) {
-            for replica in self.subscription.iter_current(now).take(2).chain(fallback) {
-                outbox.send_message(replica, ReplicaMessage::ResultLookup(positions.to_vec()));
-            }
-        }
-        self.unsent_lookups.clear();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use lanecast_protocol::{NodeId, NodeMessage, SessionId};
-
-    use super::*;
-
-    /// Returns how many of 4 replicas are asked for the last of `lookup_count` positions, none of which
-    /// gets an answer.
-    fn count_asked_replicas(lookup_count: usize) -> usize {
-        let replicas = (1..=4).map(|id| Endpoint { node: NodeId(id), role: Role::Replica });
-        let replicas = Vec::from_iter(replicas);
-        let mut tracker =
-            ResultTracker::with_subscription(Subscription::new(replicas.clone(), Timestamp(0)));
-        let (mut sessions, end) = (Sessions::default(), Position(lookup_count as u64));
-        let (session, quota) = (SessionId(1), Default::default());
-        let attempt = Attempt { session, tag: 0, record_bytes: 0, index_cost: 0, quota };
-        tracker.handle_results(Timestamp(0), replicas[0], end..end, &[], &mut sessions);
-        (0..end.0).for_each(|position| {
-            tracker.request_result(Position(position), attempt, &mut sessions)
-        });
-        let mut asked_nodes = BTreeSet::new();
-        for second in 0..100 {
-            let mut outbox = Outbox::default();
-            tracker.poll(Timestamp(second * 1_000_000), &mut outbox);
-            for (replica, message) in outbox.messages {
-                if let NodeMessage::Replica(ReplicaMessage::ResultLookup(positions)) = message
-                    && positions.contains(&Position(end.0 - 1))
-                {
-                    asked_nodes.insert(replica.node);
-                }
-            }
-        }
-        asked_nodes.len()
-    }
-
-    #[test]
-    fn unanswered_lookups_do_not_block_later_ones() {
-        let lookup_counts = [1, 2 * REPEAT_COUNT_MAX, LOOKUP_COUNT_MAX + 1];
-        assert_eq!(lookup_counts.map(count_asked_replicas), [4; 3]);
+        self.old_results.poll_requests(now, self.subscription.iter_selected(now), sessions, outbox);
     }
 }

@@ -59,7 +59,7 @@ pub struct Session {
     /// The attempts that still await their last status.
     pub unanswered_count: usize,
     /// The acknowledged attempts that still await their result.
-    acknowledged_count: usize,
+    pub acknowledged_count: usize,
     pub answers: AnswerQueue,
     /// The reply to the last probe, which waits for the next frame.
     pub cutoff: Option<Timestamp>,

@@ -56,12 +56,12 @@ impl Harness {
         replica: u16,
         range: std::ops::Range<u64>,
         rejections: &[(Position, ResultCode)],
-    ) {
+    ) -> Outbox {
         let (start, end) = (Position(range.start), Position(range.end));
         let checksum = lanecast_protocol::ResultChecksum::from_rejections(start..end, rejections);
         let message =
             GatewayMessage::Results { start, end, rejections: rejections.to_vec(), checksum };
-        self.send_message(replica, Role::Replica, message);
+        self.send_message(replica, Role::Replica, message)
     }
 
     /// Submits the transaction at `POSITION` again, and returns the result that the gateway gives
@@ -108,7 +108,7 @@ fn result_is_cached_only_while_its_replica_answers() {
     for (answering_replica, expected) in [(2, Some(REJECTED)), (3, None)] {
         let mut harness = Harness::new();
         // 500 ms: above the cache's timeout, and below the 1 s without a round that ends admission.
-        (0..25).for_each(|_| harness.send_results(answering_replica, 10..10, &[]));
+        (0..25).for_each(|_| _ = harness.send_results(answering_replica, 10..10, &[]));
         assert_eq!(harness.retry_transaction(), expected, "answering_replica={answering_replica}");
     }
 }
@@ -143,4 +143,23 @@ fn new_epoch_empties_the_cache() {
     let config = ClusterConfig { restores: vec![restore], ..(*harness.config).clone() };
     harness.run_step(Input::ConfigChanged(Arc::new(config)));
     assert_eq!(harness.retry_transaction(), None);
+}
+
+#[test]
+fn lookup_is_not_repeated_at_a_busy_replica_and_ends_with_its_session() {
+    let mut harness = Harness::new();
+    harness.send_results(2, 20..20, &[]);
+    assert_eq!(harness.retry_transaction(), None);
+    // Each step takes 20 ms, and the replicas answer only their subscriptions.
+    let list_asked_replicas = |harness: &mut Harness, step_count| {
+        let outboxes = (0..step_count).map(|step| harness.send_results(2 + step % 2, 20..20, &[]));
+        let lookups = outboxes.flat_map(|outbox| outbox.messages).filter(|(_, message)| {
+            matches!(message, NodeMessage::Replica(ReplicaMessage::ResultLookup(_)))
+        });
+        Vec::from_iter(lookups.map(|(replica, _)| replica.node.0))
+    };
+    assert_eq!(list_asked_replicas(&mut harness, 45), [3]);
+    assert_eq!(list_asked_replicas(&mut harness, 45), [2, 3]);
+    harness.run_step(Input::SessionClosed { session: SESSION });
+    assert_eq!(list_asked_replicas(&mut harness, 150), [0; 0]);
 }

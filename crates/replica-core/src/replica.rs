@@ -19,6 +19,7 @@ mod fan_out;
 mod history_service;
 mod index_service;
 mod messages;
+mod result_lookups;
 mod result_repair;
 pub(crate) mod retention_reports;
 mod sessions;
@@ -58,6 +59,7 @@ use copy_replacement::CopyReplacement;
 use cursor_copy::CursorCopy;
 use epoch_check::EpochCheck;
 use index_service::IndexService;
+use result_lookups::ResultLookups;
 use result_repair::ResultRepair;
 use sessions::Session;
 use snapshot_service::Snapshots;
@@ -132,6 +134,7 @@ pub struct Replica<S> {
     /// Present if the cluster has an archive.
     archiver: Option<Archiver>,
     snapshots: Snapshots,
+    result_lookups: ResultLookups,
     result_repair: ResultRepair,
     index_service: IndexService,
     base_snapshot: BaseSnapshot,
@@ -198,6 +201,7 @@ impl<S: StateMachine> Replica<S> {
         comparator.restart_at(start.order_point.round);
         let forwarder_id = first_stream_id.wrapping_add(FORWARDER_STREAM_ID_OFFSET);
         let mut replica = Replica {
+            result_lookups: ResultLookups::default(),
             result_repair: ResultRepair::default(),
             copy_replacement: CopyReplacement::new(first_stream_id),
             cursor_copy: CursorCopy::default(),
@@ -395,11 +399,12 @@ impl<S: StateMachine> Replica<S> {
         host.flush_outbox(outbox);
         // Only the frontiers and the end of a summary are used, never its slots.
         self.aggregators.poll(now, Round(u64::MAX), outbox);
+        let has_lookups = self.poll_result_lookups(outbox)?;
         self.poll_queries(now, host, outbox);
         self.poll_cursor_copy(now, outbox);
         let has_history_work = self.poll_history(now, host, outbox)?;
         let has_repair_work = self.poll_repairs(now, outbox)?;
-        Ok(has_new_entries || has_repair_work || has_history_work || has_apply_work)
+        Ok(has_new_entries || has_lookups || has_repair_work || has_history_work || has_apply_work)
     }
 }
 

@@ -318,6 +318,39 @@ impl ResultLog {
         }
     }
 
+    /// Reports the result and the time of each of the applied `positions`, except those that may be in a missing
+    /// block. It verifies a block once for the ascending positions within it.
+    pub fn look_up_results(
+        &mut self,
+        mut positions: &[Position],
+        mut report_result: impl FnMut((Position, ResultCode, Option<CommitTime>)),
+    ) -> io::Result<()> {
+        let mut results = BatchResults::default();
+        while let Some(&first) = positions.first() {
+            let block = match self.find_block(first).and_then(|index| self.read_block(index)) {
+                Ok(block) => block,
+                Err(ReadError::MissingBlock) => &[],
+                Err(ReadError::Io(error)) => return Err(error),
+            };
+            // The next block may have further records of the last position.
+            let covered = first..block.last().map_or(first, decode_position);
+            let count = positions.iter().take_while(|position| covered.contains(position)).count();
+            for &position in &positions[..count] {
+                let end = block.partition_point(|record| decode_position(record) <= position);
+                let records = block[..end].iter().rev();
+                let code = (records.take_while(|&record| decode_position(record) == position))
+                    .find_map(decode_rejection);
+                let time = find_last_time(&block[..end]);
+                report_result((position, code.unwrap_or(ResultCode::SUCCESS), time));
+            }
+            if count == 0 && self.read_results(first, 1, &mut results)? {
+                report_result((first, results.codes[0], results.time));
+            }
+            positions = &positions[count.max(1)..];
+        }
+        Ok(())
+    }
+
     fn apply_records(
         &mut self,
         first_position: Position,
@@ -478,6 +511,14 @@ mod tests {
                     false => unknown.extend((count == 1).then_some(first)),
                 }
             }
+        }
+        let (positions, mut found) =
+            (Vec::from_iter((0..POSITION_COUNT).map(Position)), Vec::new());
+        log.look_up_results(&positions, |result| found.push(result)).unwrap();
+        assert!(found.len() + unknown.len() >= positions.len());
+        for (Position(position), result, time) in found {
+            let expected = (compute_expected_result(position), compute_expected_time(position));
+            assert_eq!((result, time), expected, "position={position}");
         }
         unknown
     }

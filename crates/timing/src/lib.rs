@@ -6,9 +6,11 @@
 mod calibrated_clock;
 mod chunk_fetcher;
 mod failure_detector;
+mod reply_timeout;
 mod round_cutoff;
 
 pub use calibrated_clock::CalibratedClock;
 pub use chunk_fetcher::ChunkFetcher;
 pub use failure_detector::{AdaptiveTimeout, DetectorClock};
+pub use reply_timeout::ReplyTimeout;
 pub use round_cutoff::RoundCutoff;

@@ -33,7 +33,6 @@ const STREAM_ID_OFFSET: u64 = 1 << 59;
 struct Search {
     deadline: Timestamp,
     offers: Offers,
-    next_request: Timestamp,
     requester: EntryRequester,
     /// The latest confirmed state, and the probe of the log after it.
     probe: Option<(StreamCursor, HeadProbe)>,
@@ -166,23 +165,19 @@ impl<S: StateMachine> Replica<S> {
             Search {
                 deadline: now + SEARCH_TIMEOUT,
                 offers: self.snapshots.fetcher.create_offers(),
-                next_request: now,
                 requester: EntryRequester::new(replacement.stream_id, routes),
                 probe: None,
             }
         });
         search.offers.remove_expired_offers(now);
-        if now >= search.next_request {
-            search.next_request = now + OFFER_REQUEST_INTERVAL;
-            for peer in &search.offers.peers {
-                let request = SnapshotMessage::OfferRequest {
-                    state_machine: self.state.state_machine.get_name().to_owned(),
-                    selected: None,
-                    requested_round: None,
-                    applied_position: own_start.order_point.position,
-                };
-                send_to_peer(peer.node, request, outbox);
-            }
+        for peer in search.offers.poll_due_peers(now, OFFER_REQUEST_INTERVAL) {
+            let request = SnapshotMessage::OfferRequest {
+                state_machine: self.state.state_machine.get_name().to_owned(),
+                selected: None,
+                requested_round: None,
+                applied_position: own_start.order_point.position,
+            };
+            send_to_peer(peer, request, outbox);
         }
         search
     }

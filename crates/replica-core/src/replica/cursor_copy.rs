@@ -13,8 +13,10 @@ use super::Replica;
 use crate::snapshot::send_to_peer;
 use crate::stream::StreamCursor;
 
-/// The time after which the next peer is asked, if the last one is silent.
+/// The time after which the next peer is asked, if the last one is silent. It doubles with each pass over the
+/// silent peers, whose replies may still be on a slow link.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(200);
+const REPLY_TIMEOUT_MAX: Duration = Duration::from_secs(2);
 /// The copy ends once this many peers, or all, have replied. One of them may lack the cursors too.
 const REPLY_COUNT_MAX: usize = 6;
 
@@ -28,6 +30,7 @@ pub(super) struct CursorCopy {
     /// The peers that have not replied, in the order of the next requests.
     remaining_peers: VecDeque<NodeId>,
     reply_count: usize,
+    unanswered_count: usize,
     next_request: Timestamp,
 }
 
@@ -52,7 +55,9 @@ impl<S: StateMachine> Replica<S> {
             && self.snapshots.backfill.peers.contains(&peer)
         {
             copy.remaining_peers.push_back(peer);
-            copy.next_request = now + REPLY_TIMEOUT;
+            let pass_count = (copy.unanswered_count / copy.remaining_peers.len()).min(4);
+            copy.next_request = now + REPLY_TIMEOUT_MAX.min(REPLY_TIMEOUT * (1 << pass_count));
+            copy.unanswered_count += 1;
             let (state_machine, request_id) =
                 (self.state.state_machine.get_name().to_owned(), copy.request_id);
             send_to_peer(
@@ -87,6 +92,7 @@ impl<S: StateMachine> Replica<S> {
         {
             copy.remaining_peers.retain(|&other| other != peer);
             (copy.reply_count, copy.next_request) = (copy.reply_count + 1, now);
+            copy.unanswered_count = copy.unanswered_count.saturating_sub(1);
             let cursors = (cursors.into_iter()).map(|(offset, order_point, entries)| {
                 (offset, StreamCursor { order_point, entries })
             });

@@ -3,15 +3,11 @@
 use std::io;
 
 use lanecast_protocol::{
-    Endpoint, EntryId, GatewayMessage, LaneId, LaneMessage, Outbox, Position, RecoveryProbeReply,
-    RelayMessage, ReplicaMessage, ResultChecksum, StateMachine, Summary, Timestamp,
+    Endpoint, EntryId, LaneId, LaneMessage, Outbox, RecoveryProbeReply, RelayMessage,
+    ReplicaMessage, StateMachine, Summary, Timestamp,
 };
 
 use super::Replica;
-use crate::result_log::BatchResults;
-
-/// The most positions of one `ResultLookup` that are answered.
-const LOOKUP_POSITION_COUNT_MAX: usize = 1 << 14;
 
 impl<S: StateMachine> Replica<S> {
     #[deny(clippy::wildcard_enum_match_arm)]
@@ -23,7 +19,7 @@ impl<S: StateMachine> Replica<S> {
         outbox: &mut Outbox,
     ) -> io::Result<()> {
         let is_serving = self.halt_reason.is_none();
-        let has_results = is_serving && self.is_primary && !self.comparator.is_suspended();
+        let has_results = self.has_results();
         match message {
             ReplicaMessage::Relay(message) => {
                 self.handle_relay_message(now, source, message, outbox)
@@ -40,7 +36,7 @@ impl<S: StateMachine> Replica<S> {
                 self.publisher.handle_request(now, source, self.get_released_position(), outbox);
             }
             ReplicaMessage::ResultLookup(positions) if has_results => {
-                outbox.send_message(source, self.look_up_results(&positions)?);
+                self.handle_result_lookup(source, positions, outbox)?;
             }
             ReplicaMessage::SampleRequest { state_machine, position } => {
                 outbox.send_message(source, self.build_sample_reply(now, &state_machine, position));
@@ -147,21 +143,5 @@ impl<S: StateMachine> Replica<S> {
         self.stream.handle_summary(summary);
         self.forwarder.handle_summary(summary);
         self.iter_history_readers().for_each(|reader| reader.stream.handle_summary(summary));
-    }
-
-    fn look_up_results(&mut self, positions: &[Position]) -> io::Result<GatewayMessage> {
-        let end = self.get_released_position();
-        let (mut answers, mut results) = (Vec::new(), BatchResults::default());
-        let mut checksum = ResultChecksum::default();
-        for &position in
-            positions.iter().filter(|&&position| position < end).take(LOOKUP_POSITION_COUNT_MAX)
-        {
-            if self.state.result_log.read_results(position, 1, &mut results)? {
-                let answer = (position, results.codes[0], results.time);
-                checksum = checksum.add_lookup_result(answer);
-                answers.push(answer);
-            }
-        }
-        Ok(GatewayMessage::ResultLookupReply { results: answers, checksum })
     }
 }

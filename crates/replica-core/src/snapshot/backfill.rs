@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanecast_protocol::{NodeId, Outbox, SnapshotMessage, Timestamp};
+use lanecast_timing::ReplyTimeout;
 
 use super::{DiskTask, send_to_peer};
 use crate::result_log::{BLOCK_BYTES, ResultLog};
 
-/// Also the time between two cycles, and between two checks of the own file that find nothing.
+/// The wait for a peer, unless replies have been late. Also the time between two cycles, and between two checks
+/// of the own file that find nothing.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 /// With one reply in flight, this limits the rate to 32 MB/s.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(8);
@@ -42,6 +44,10 @@ struct BlockSearch {
     next_block: u64,
     next_request: Timestamp,
     reply_deadline: Option<Timestamp>,
+    /// The first block of the last request.
+    requested_block: u64,
+    /// Absent before the first request.
+    reply_timeout: Option<ReplyTimeout>,
     /// Whether a block has arrived in this cycle, or a peer has been silent.
     is_cycle_inconclusive: bool,
     /// Whether all peers have answered in a whole cycle, and no block has arrived since its start.
@@ -110,7 +116,10 @@ impl Backfill {
         } else if search.reply_deadline.is_none() && now >= search.next_request {
             match (self.peers.get(search.peer_index), log.find_missing_blocks(search.next_block)) {
                 (Some(&peer), Some(Range { start: first_block, .. })) => {
-                    search.reply_deadline = Some(now + REPLY_TIMEOUT);
+                    let timeout =
+                        search.reply_timeout.get_or_insert(ReplyTimeout::new(now, REPLY_TIMEOUT));
+                    search.reply_deadline = Some(now + timeout.get_duration());
+                    search.requested_block = first_block;
                     let state_machine = state_machine.to_owned();
                     send_to_peer(
                         peer,
@@ -154,9 +163,16 @@ impl Backfill {
         let blocks = (log.find_missing_blocks(first_block))
             .map(|missing| missing.start..missing.end.min(reply_end))
             .filter(|blocks| !blocks.is_empty());
-        if self.peers.get(search.peer_index) == Some(&peer)
-            && search.reply_deadline.take().is_some()
-        {
+        let is_awaited = self.peers.get(search.peer_index) == Some(&peer)
+            && search.reply_deadline.is_some()
+            && (bytes.is_empty() || first_block >= search.requested_block);
+        if let Some(timeout) = search.reply_timeout.as_mut().filter(|_| !bytes.is_empty()) {
+            timeout.record_reply(now, !is_awaited);
+            // The awaited reply may be queued behind this one.
+            search.reply_deadline = search.reply_deadline.map(|_| now + timeout.get_duration());
+        }
+        if is_awaited {
+            search.reply_deadline = None;
             search.next_block = blocks.as_ref().map_or(reply_end, |blocks| blocks.end);
             search.next_request = now + REQUEST_INTERVAL;
             if !is_final {
@@ -188,5 +204,49 @@ impl Backfill {
             }
         }
         filled.into_iter().for_each(|blocks| log.record_filled_blocks(blocks));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+    use std::sync::Arc;
+
+    use lanecast_protocol::{NodeMessage, Position, ReplicaMessage};
+
+    use super::*;
+
+    #[test]
+    fn link_that_is_slower_than_the_timeout_carries_few_duplicates() {
+        let (reply_count, reply_block_count, reply_time) = (100, 2, 3 * REPLY_TIMEOUT);
+        let mut log = ResultLog::new(Arc::new(tempfile::tempfile().unwrap()));
+        log.restore_end(Position(1), 0..reply_count * reply_block_count, &[]);
+        let mut backfill = Backfill::new(vec![NodeId(1), NodeId(2)]);
+        let (mut now, mut replies) = (Timestamp(0), VecDeque::<(Timestamp, NodeId, u64)>::new());
+        while log.find_missing_blocks(0).is_some() {
+            now = now + Duration::from_millis(10);
+            let is_in_time = now < Timestamp(0) + reply_time * (reply_count as u32 + 10);
+            assert!(is_in_time && replies.len() < 5, "now={now:?} replies={replies:?}");
+            let (mut tasks, mut outbox) = (Vec::new(), Outbox::default());
+            if let Some((_, peer, first_block)) = replies.pop_front_if(|(time, ..)| *time <= now) {
+                let bytes = vec![0; reply_block_count as usize * BLOCK_BYTES].into();
+                backfill.handle_blocks(now, (peer, first_block, bytes, false), &log, &mut tasks);
+            }
+            backfill.poll_blocks(now, &log, "ledger", &mut tasks, &mut outbox);
+            for task in tasks {
+                let DiskTask::FillResults { blocks, bytes } = task else { panic!("{task:?}") };
+                let filled = Vec::from_iter((!bytes.is_empty()).then_some(blocks));
+                backfill.handle_filled_blocks(now, filled, &mut log);
+            }
+            for (peer, message) in outbox.messages {
+                if let NodeMessage::Replica(ReplicaMessage::Snapshot(
+                    SnapshotMessage::ResultBlockRequest { first_block, .. },
+                )) = message
+                {
+                    let free_time = replies.back().map_or(now, |&(time, ..)| time);
+                    replies.push_back((free_time + reply_time, peer.node, first_block));
+                }
+            }
+        }
     }
 }

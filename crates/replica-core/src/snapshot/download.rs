@@ -14,7 +14,7 @@ use lanecast_timing::ChunkFetcher;
 use super::format::{count_chunks, locate_chunk, verify_chunk};
 use super::{DiskTask, send_to_peer};
 
-/// The chunks that are requested or wait for the disk. This is all that a donor can have queued.
+/// The most chunks that are requested or wait for the disk.
 const WINDOW_CHUNK_COUNT: usize = 32;
 const CHUNK_TIMEOUT_MAX: Duration = Duration::from_secs(4);
 
@@ -93,7 +93,7 @@ impl Download {
         tasks: &mut Vec<DiskTask>,
     ) {
         if !self.fetcher.get_requested_keys().contains(&index) {
-            return;
+            return self.fetcher.record_unused_chunk(now);
         }
         let (round, range) = (self.manifest.get_round(), locate_chunk(&self.manifest, index));
         let has_length = bytes.len() as u64 == range.end - range.start;

@@ -26,6 +26,8 @@ use super::{DiskTask, Lag, send_to_peer};
 use crate::sample_log::find_sample_round;
 
 const OFFER_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+/// The same while chunks arrive. Offers then only keep the snapshot on the other donors, and share the link.
+const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
 /// How long a choice waits for the offers of all peers.
 const OFFER_TIMEOUT: Duration = Duration::from_millis(400);
 /// A search that has found nothing ends after this time. If replay is possible, the next one waits
@@ -39,9 +41,6 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 const CONFIRMATION_BACKOFF: Duration = Duration::from_secs(4);
 /// How long the archive's replay may fail, or not start, before the replica becomes a copy.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
-/// While a download gets no chunk for this long, replay continues beside it. The download is
-/// abandoned if no peer offers its snapshot either.
-const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// The lanes' logs are held for this long after the last progress of a catch-up.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(30);
 /// A snapshot must be this many times cheaper than replay, and a nearby one than a remote one.
@@ -78,7 +77,6 @@ struct FreshRequest {
 struct Search {
     started_at: Timestamp,
     offers: Offers,
-    next_request: Timestamp,
     fresh: Option<FreshRequest>,
     download: Option<Download>,
     /// That of `download`, until two independent states have had its hashes.
@@ -98,7 +96,6 @@ impl Search {
         Search {
             started_at: now,
             offers,
-            next_request: now,
             fresh: None,
             download: None,
             origin: None,
@@ -115,10 +112,9 @@ impl Search {
         self.download.is_none() && now < self.started_at + SEARCH_TIMEOUT && !lag.is_current()
     }
 
+    /// Otherwise replay continues beside the download, which is abandoned if no peer offers its snapshot either.
     fn is_downloading(&self, now: Timestamp) -> bool {
-        self.download
-            .as_ref()
-            .is_some_and(|download| now < download.fetcher.get_progress_time() + STALL_TIMEOUT)
+        self.download.as_ref().is_some_and(|download| download.fetcher.is_progressing(now))
     }
 
     fn collect_ancestor_samples(&mut self) {
@@ -281,6 +277,8 @@ impl Fetcher {
         if let Some(download) = self.find_download(round) {
             download.handle_chunk(now, index, bytes, tasks);
             self.hold_until = download.fetcher.get_progress_time() + HOLD_TIMEOUT;
+        } else if let Some(Search { download: Some(download), .. }) = &mut self.search {
+            download.fetcher.record_unused_chunk(now);
         }
     }
 
@@ -343,7 +341,10 @@ impl Fetcher {
             None if is_needed && now >= self.next_search => self.start_search(now),
             _ => return,
         };
-        search.offers.remove_expired_offers(now);
+        match search.is_downloading(now) {
+            true => search.offers.renew_offers(now),
+            false => search.offers.remove_expired_offers(now),
+        }
         let is_continued = match search.download {
             Some(_) => self.poll_download(now, &mut search, outbox) || search.is_waiting_for_disk(),
             None => self.poll_choice(now, lag, &mut search, tasks),
@@ -434,24 +435,25 @@ impl Fetcher {
         search.origin = (!search.offers.is_confirmed(&manifest))
             .then(|| search.offers.find_origin(donor, order_point.position));
         search.download = Some(Download::new(now, manifest, donor, tasks));
-        (search.fresh, search.next_request) = (None, now);
+        search.fresh = None;
+        search.offers.schedule_requests();
         self.hold_until = now + HOLD_TIMEOUT;
     }
 
     fn request_offers(&self, now: Timestamp, lag: &Lag, search: &mut Search, outbox: &mut Outbox) {
-        if now < search.next_request {
-            return;
-        }
-        search.next_request = now + OFFER_REQUEST_INTERVAL;
-        for peer in &search.offers.peers {
-            let fresh = search.fresh.as_ref().filter(|fresh| fresh.donor == peer.node);
+        let is_settled = search.is_downloading(now)
+            && (search.download.as_ref())
+                .is_some_and(|download| now >= download.started_at + CONFIRMATION_TIMEOUT);
+        let interval = if is_settled { LEASE_RENEWAL_INTERVAL } else { OFFER_REQUEST_INTERVAL };
+        for peer in search.offers.poll_due_peers(now, interval) {
+            let fresh = search.fresh.as_ref().filter(|fresh| fresh.donor == peer);
             let request = SnapshotMessage::OfferRequest {
                 state_machine: self.state_machine.clone(),
                 selected: search.download.as_ref().map(|download| download.manifest.order_point),
                 requested_round: fresh.map(|fresh| fresh.round),
                 applied_position: lag.applied.position,
             };
-            send_to_peer(peer.node, request, outbox);
+            send_to_peer(peer, request, outbox);
         }
     }
 
@@ -470,10 +472,7 @@ impl Fetcher {
             self.reject_snapshot(download.manifest.clone(), "its content checksum is wrong");
         } else if is_overdue && search.origin.is_some() && !may_copy {
             self.confirmation_backoff_end = now + CONFIRMATION_BACKOFF;
-        } else if is_complete
-            || !donors.is_empty()
-            || now < download.fetcher.get_progress_time() + STALL_TIMEOUT
-        {
+        } else if is_complete || !donors.is_empty() || download.fetcher.is_progressing(now) {
             download.request_chunks(now, &donors, outbox);
             return true;
         }
@@ -573,7 +572,7 @@ impl Fetcher {
         let deadline = now + FRESH_TIMEOUT * (1 << attempt_count.min(6));
         search.fresh =
             Some(FreshRequest { round, donor, attempt_count: attempt_count + 1, deadline });
-        search.next_request = now;
+        search.offers.schedule_requests();
         if attempt_count < 4 {
             self.hold_until = deadline + HOLD_TIMEOUT;
         }

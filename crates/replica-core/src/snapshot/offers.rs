@@ -10,6 +10,8 @@ use lanecast_protocol::{
 
 /// Some peers of every region are asked, since a whole region may be catching up.
 const REGION_PEER_COUNT_MAX: usize = 4;
+/// The limit on the wait for an answer, which doubles with each unanswered request. An offer may have 30 KB.
+const REPLY_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 const OFFER_LIFETIME: Duration = Duration::from_millis(1500);
 
 /// Which snapshots a replica may select.
@@ -33,6 +35,8 @@ pub(crate) struct Peer {
     pub is_remote: bool,
     pub offer: Option<SnapshotOffer>,
     expires_at: Timestamp,
+    requested_at: Option<Timestamp>,
+    unanswered_count: u32,
 }
 
 pub(crate) struct Offers {
@@ -56,6 +60,8 @@ impl Offers {
                     is_remote,
                     offer: None,
                     expires_at: Timestamp(0),
+                    requested_at: None,
+                    unanswered_count: 0,
                 });
             }
         }
@@ -65,7 +71,32 @@ impl Offers {
     pub fn record_offer(&mut self, now: Timestamp, node: NodeId, offer: SnapshotOffer) {
         if let Some(peer) = self.peers.iter_mut().find(|peer| peer.node == node) {
             (peer.offer, peer.expires_at) = (Some(offer), now + OFFER_LIFETIME);
+            peer.unanswered_count = 0;
         }
+    }
+
+    /// Returns the peers to ask for an offer now. One that answers is asked once per `interval`.
+    pub fn poll_due_peers(&mut self, now: Timestamp, interval: Duration) -> Vec<NodeId> {
+        let due_peers = self.peers.iter_mut().filter(|peer| {
+            let backoff = interval * (1 << peer.unanswered_count.saturating_sub(1).min(4));
+            let delay = backoff.min(REPLY_TIMEOUT_MAX).max(interval);
+            peer.requested_at.is_none_or(|time| now >= time + delay)
+        });
+        Vec::from_iter(due_peers.map(|peer| {
+            peer.requested_at = Some(now);
+            peer.unanswered_count = peer.unanswered_count.saturating_add(1);
+            peer.node
+        }))
+    }
+
+    /// Makes every peer due, since the request has changed.
+    pub fn schedule_requests(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.requested_at = None);
+    }
+
+    /// Keeps the offers as if they had just arrived.
+    pub fn renew_offers(&mut self, now: Timestamp) {
+        self.peers.iter_mut().for_each(|peer| peer.expires_at = now + OFFER_LIFETIME);
     }
 
     pub fn remove_expired_offers(&mut self, now: Timestamp) {

@@ -110,6 +110,26 @@ fn lookup_answers_only_applied_positions() {
 }
 
 #[test]
+fn repeated_lookups_take_a_bounded_part_of_a_pass_and_only_the_last_ones_are_answered() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.run_rounds(1100);
+    for first in 0..100 {
+        let message = ReplicaMessage::ResultLookup((first..first + 4096).map(Position).collect());
+        cluster.deliver_input(Input::Message { source: GATEWAY, message });
+    }
+    for expected in [&[0][..], &[], &[98], &[99], &[]] {
+        let first_positions = cluster.gateway_messages.drain(..).map(|message| match message {
+            NodeMessage::Gateway(GatewayMessage::ResultLookupReply { results, .. }) => {
+                results[0].0.0
+            }
+            message => panic!("{message:?}"),
+        });
+        assert_eq!(Vec::from_iter(first_positions), expected);
+        cluster.advance_time(1);
+    }
+}
+
+#[test]
 fn queries_wait_for_their_position_and_are_answered_in_order() {
     let mut cluster = Cluster::new(3, 0);
     cluster.run_rounds(10);
