@@ -6,7 +6,7 @@ use lanecast_protocol::{ClusterConfig, IdHasher, IdLookup, LaneCheckpoint, LogIn
 use lanecast_storage::{DataDirectory, NodeIdentity, Wal, WalReader};
 
 use crate::lane_recovery::REBUILD_READ_BYTES;
-use crate::{DiskIdStore, StorageError, StorageOptions};
+use crate::{DiskIdStore, LaneStorage, StorageError, StorageOptions};
 
 /// Fails unless `id_store` was built under `options.hasher`. Call it before any insert.
 ///
@@ -44,18 +44,37 @@ pub(crate) fn verify_index_key(
             return Err(mismatch);
         }
     }
-    for member in recovery.iter_members().filter(|member| member.get_members().len() > 1) {
-        if let Some(LaneCheckpoint { lane, totals, .. }) =
-            reader.get_base(member.get_lane()).as_deref()
-            && member.get_members().contains(&node)
-            && totals.last_batch_index > LogIndex(0)
-        {
-            let end = totals.order_point.position;
-            id_store.0.record_comparison(*lane, totals.last_batch_index, end);
-        }
-    }
+    recovery.iter_members().for_each(|member| record_comparison(id_store, member, &reader));
     id_store.0.set_key_check(key_check);
     Ok(id_store.0.flush_manifest()?)
+}
+
+/// Records the comparison for the lanes that the node has left, if the cluster may have run without a check of its key.
+/// 0.3.0 and 0.4.0 have stored the index's check value without comparing those.
+///
+/// The comparison runs once the node is a member again. Until then, a member that copies these IDs compares them.
+pub(crate) fn record_retired_comparisons(
+    config: &ClusterConfig,
+    recovery: &LaneRecovery,
+    LaneStorage { id_store, wal_reader, .. }: &mut LaneStorage,
+) -> Result<(), StorageError> {
+    let members = Vec::from_iter(recovery.iter_members().filter(|member| member.is_retired()));
+    if config.cluster_id.get_key_check().is_some() || members.is_empty() {
+        return Ok(());
+    }
+    members.into_iter().for_each(|member| record_comparison(id_store, member, wal_reader));
+    // An export reads the durable gaps.
+    Ok(id_store.0.flush_batches()?)
+}
+
+/// Records the comparison of the IDs of the entries that `member` has trimmed, if it has peers.
+fn record_comparison(id_store: &mut DiskIdStore, member: &Member, reader: &WalReader) {
+    if let Some(LaneCheckpoint { lane, totals, .. }) = reader.get_base(member.get_lane()).as_deref()
+        && member.get_members().len() > 1
+        && totals.last_batch_index > LogIndex(0)
+    {
+        id_store.0.record_comparison(*lane, totals.last_batch_index, totals.order_point.position);
+    }
 }
 
 /// Returns whether `id_store` finds the IDs of each batch of `member` that it claims to hold and that

@@ -1,9 +1,14 @@
 //! Inspects the members' ID indexes, and compares them with the order.
 
+use std::path::Path;
+use std::sync::Arc;
+
 use lanecast_protocol::{IdHasher, IdLookup, LaneId, NodeId, Position, Transaction};
-use lanecast_storage::IdIndex;
+use lanecast_storage::disk::Disk;
+use lanecast_storage::{ID_INDEX_DIRECTORY_NAME, IdIndex};
 
 use super::{Cluster, to_index};
+use crate::DATA_PATH;
 
 pub(super) const ID_HASH_KEY: [u8; 16] = [2; 16];
 
@@ -17,6 +22,30 @@ impl Cluster {
     /// of its own, which is purged as soon as that ID expires.
     pub fn wait_for_id_flush(&mut self) {
         self.run_for(5 * self.topology.id_index.memtable_age_max);
+    }
+
+    /// Kills the process of `node`, and leaves its ID index with only `lane`, whose IDs below `end` are hashed
+    /// under a wrong key. An index of 0.2.0 has no check value of the key.
+    pub fn rehash_ids(&mut self, node: NodeId, lane: LaneId, end: Position, has_key_check: bool) {
+        let (last_index, scan) = self.get_id_index(node).scan_lane(lane).unwrap();
+        let mut records = Vec::from_iter(scan.map(Result::unwrap));
+        records.sort_by_key(|(_, record)| record.get_position());
+        for (key, _) in records.iter_mut().filter(|(_, record)| record.get_position() < end) {
+            key.0 = !key.0;
+        }
+        self.crash_node(node);
+        let disk = Arc::new(self.nodes[to_index(node)].disk.files.clone());
+        let path = Path::new(DATA_PATH).join(ID_INDEX_DIRECTORY_NAME);
+        for name in disk.list_directory(&path).unwrap() {
+            disk.remove_file(&path.join(name)).unwrap();
+        }
+        let (cluster_id, options) = (self.config.cluster_id, self.topology.id_index);
+        let mut index = IdIndex::open_on_disk(&path, cluster_id, options, disk).unwrap();
+        if has_key_check {
+            index.set_key_check(IdHasher::new(&ID_HASH_KEY).compute_key_check());
+        }
+        index.insert_batch(lane, last_index, &records).unwrap();
+        index.flush_batches().unwrap();
     }
 
     /// Requires that each full voter finds the record of every unexpired ID in the batches that it has indexed.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ConsensusMessage, HistoryPolicy, LaneMessage, LogIndex, NodeId, NodeMessage, Role,
+    ConsensusMessage, HistoryPolicy, LaneMessage, LogIndex, NodeId, NodeMessage, Position, Role,
 };
 use lanecast_simulator::{Cluster, Delivery, Load, RestoreMode, Topology};
 
@@ -283,6 +283,26 @@ fn unfinished_move_is_cancelled_and_a_finished_one_is_reversed() {
     cluster.distribute_config();
     wait_until_moved(&mut cluster, to);
     assert_ids_survive(&mut cluster);
+}
+
+/// 0.3.0 and 0.4.0 gave the index of a former member a check value without a comparison.
+#[test]
+fn former_member_with_ids_under_a_wrong_key_compares_them_when_it_returns() {
+    for has_key_check in [false, true] {
+        let mut cluster = start_cluster(HistoryPolicy::Discard);
+        let members @ [former, ..] = get_members(&cluster);
+        wait_until_trimmed(&mut cluster, &members);
+        let successor = start_move(&mut cluster, former);
+        wait_until_moved(&mut cluster, former);
+        cluster.wait_for_id_flush();
+        cluster.rehash_ids(former, LANE, Position(100), has_key_check);
+        cluster.start_node(former);
+        cluster.run_for(SECOND);
+        cluster.move_member(LANE, successor, former);
+        cluster.distribute_config();
+        wait_until_moved(&mut cluster, successor);
+        assert_ids_survive(&mut cluster);
+    }
 }
 
 #[test]

@@ -244,11 +244,10 @@ impl IdIndex {
         }
     }
 
-    /// Records [`IdGap::for_comparison`], unless `lane` has a gap or is not durable through `last_index`.
+    /// Records [`IdGap::for_comparison`], unless `lane` is not durable through `last_index`.
     pub fn record_comparison(&mut self, lane: LaneId, last_index: LogIndex, end: Position) {
         let mut state = self.shared.lock_state();
-        if state.catalog.get_indexed_through(lane) >= last_index && state.list_gaps(lane).is_empty()
-        {
+        if state.catalog.get_indexed_through(lane) >= last_index {
             state.record_comparison(IdGap::for_comparison(lane, last_index, end));
         }
     }
