@@ -17,4 +17,4 @@
 - **Rejected:** counting every forced recovery needs no file, but would send banks back to a recovery of years ago.
 - **Cost:** a new file in a lane node's directory. A backup or archive that an earlier release wrote after a forced recovery, or an archive that it wrote after a
   cold restore, does not show that. It gets that epoch's position, which is too low but safe.
-- **Limit:** an epoch that neither the cluster file nor the surviving data lists cannot lower the printed position. Readers that name it get an error.
+- **Limit:** an epoch that neither the cluster file nor [any data directory](restore-ignores-stored-epochs.md) lists cannot lower the printed position. Readers that name it get an error.

@@ -15,7 +15,7 @@ use lanecast_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{check_cluster, check_field, read_header, write_header};
+use crate::codec::{check_cluster, check_field, read_header, strip_hash, write_header};
 use crate::{FormatError, ObjectHash};
 
 const MAGIC: &str = "LCARCCKP";
@@ -113,11 +113,7 @@ impl Checkpoint {
     }
 
     pub fn decode(cluster_id: ClusterId, object: Bytes) -> Result<Checkpoint, FormatError> {
-        let (fields, &hash) = object.split_last_chunk().ok_or(FormatError::Truncated)?;
-        if blake3::hash(fields) != hash {
-            return Err(FormatError::HashMismatch);
-        }
-        let input = &mut object.slice(..fields.len());
+        let input = &mut strip_hash(&object)?;
         let (version, actual_cluster_id) = read_header(MAGIC, input)?;
         if version != FORMAT_VERSION {
             return Err(FormatError::UnknownVersion(version));

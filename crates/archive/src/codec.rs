@@ -30,6 +30,14 @@ pub(crate) fn read_header(
     }
 }
 
+/// Returns `object` without its last 32 bytes, which must be the hash of the others.
+pub(crate) fn strip_hash(object: &Bytes) -> Result<Bytes, FormatError> {
+    let (fields, &hash) = object.split_last_chunk().ok_or(FormatError::Truncated)?;
+    (blake3::hash(fields) == hash)
+        .then(|| object.slice_ref(fields))
+        .ok_or(FormatError::HashMismatch)
+}
+
 pub(crate) fn read_slice(input: &mut Bytes, byte_count: usize) -> Result<Bytes, FormatError> {
     (byte_count <= input.len()).then(|| input.split_to(byte_count)).ok_or(FormatError::Truncated)
 }

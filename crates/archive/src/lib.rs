@@ -11,6 +11,7 @@ mod checkpoint_query;
 mod checkpoint_store;
 mod codec;
 mod error;
+mod fixed_settings;
 #[cfg(feature = "io")]
 mod location;
 mod names;
@@ -36,6 +37,7 @@ pub use checkpoint::{Checkpoint, CheckpointChain, PART_BYTES_MAX, Part, PartKind
 pub use checkpoint_query::{CheckpointAnswer, CheckpointData, CheckpointQuery};
 pub use checkpoint_store::CheckpointPlan;
 pub use error::{ArchiveError, FormatError};
+pub use fixed_settings::FixedSetting;
 pub use object_store;
 pub use prune::{ArchiveStart, PruneOutcome};
 pub use replay::{Replay, check_sample};

@@ -62,10 +62,13 @@ async fn main() -> Result<()> {
     }
     let mut end = head.as_ref().map(|head| head.contents.end.order_point).unwrap_or_default();
     let (id_time, memo) = (IdTime((FIRST_HOUR + hour) * HOUR_MS), vec![7; memo_bytes]);
-    let router = config.build_lane_router(&ClientIdentity {
-        client_id: BANK,
-        home_region: config.regions[0].clone(),
+    let [router, operator_router] = [BANK, ClientId::OPERATOR].map(|client_id| {
+        config.build_lane_router(&ClientIdentity {
+            client_id,
+            home_region: config.regions[0].clone(),
+        })
     });
+    let mut operator_ids = (0..).map(|number| id_time.build_uuid(number));
     for _ in 0..transaction_count / (BLOCK_ROUND_COUNT * ROUND_TRANSACTION_COUNT) {
         let mut batches = Vec::new();
         for _ in 0..BLOCK_ROUND_COUNT {
@@ -76,8 +79,14 @@ async fn main() -> Result<()> {
             {
                 lane_ids[router.select_lane(&id).to_index()].push(id);
             }
-            for (lane, ids) in (0..).map(LaneId).zip(lane_ids).filter(|(_, ids)| !ids.is_empty()) {
+            for (lane, mut ids) in
+                (0..).map(LaneId).zip(lane_ids).filter(|(_, ids)| !ids.is_empty())
+            {
                 let (first_position, mut results) = (end.position, Vec::new());
+                for (id, _) in ids.iter_mut().zip(first_position.0..OPENING_COUNT) {
+                    let is_of_lane = |id: &[u8; 16]| operator_router.select_lane(id) == lane;
+                    *id = operator_ids.find(is_of_lane).expect("the IDs do not end");
+                }
                 let payloads =
                     Vec::from_iter((first_position.0..).take(ids.len()).map(|position| {
                         let mut payload = Vec::new();

@@ -5,14 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use lanecast_protocol::{ClusterConfig, Endpoint, GenerationState, NodeId, Role};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::discovery::fetch_state;
-use crate::{NodeCredentials, NodeView, SetupError};
+use crate::{NodeCredentials, NodeView, SetupError, Subject};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Asks the lane peers of `node` until they confirm its key (`true`), or fails once they refute it.
 /// Returns `false` if their answers decide neither.
@@ -52,6 +54,24 @@ pub async fn confirm_id_hash_key(
         }
     }
     Ok(false)
+}
+
+/// Asks each lane node once, as the node of `credentials`. Returns the check values of the keys of those that answer.
+pub async fn fetch_key_checks(
+    config: &ClusterConfig,
+    credentials: &NodeCredentials,
+) -> Result<Vec<u64>, SetupError> {
+    let Subject::Node { id, .. } = credentials.get_certificate().identity.subject else {
+        unreachable!("the certificate of NodeCredentials is a node's")
+    };
+    let generation = watch::Sender::new(GenerationState::Unknown);
+    let view = NodeView::new(Arc::new(config.clone()), id, credentials.clone(), generation)?;
+    let nodes = config.nodes.iter().filter(|node| node.roles.contains(&Role::Lane));
+    let requests = nodes.map(|node| {
+        let endpoint = Endpoint { node: node.id, role: Role::Lane };
+        tokio::time::timeout(ANSWER_TIMEOUT, fetch_state(&view, endpoint))
+    });
+    Ok(join_all(requests).await.into_iter().filter_map(|answer| answer.ok()?.ok()?.1).collect())
 }
 
 /// Returns `peer`, and whether it has the key of `view`.

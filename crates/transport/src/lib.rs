@@ -38,7 +38,7 @@ pub use cluster_files::{
 };
 pub use discovery::discover_generation;
 pub use error::{ConnectError, ReadError, SetupError};
-pub use key_comparison::confirm_id_hash_key;
+pub use key_comparison::{confirm_id_hash_key, fetch_key_checks};
 pub use listener::{NodeNetwork, accept_connections};
 pub use reload::{AdoptedFileWriter, ClusterFileState, Reloader};
 pub use view::{NodeView, NodeWatch};

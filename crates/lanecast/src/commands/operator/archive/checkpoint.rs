@@ -17,7 +17,7 @@ use lanecast_storage::disk::SystemDisk;
 use lanecast_testbed::cluster::PARENT_PID_VARIABLE;
 use lanecast_transport::{NodeCredentials, load_cluster_config};
 
-use super::open_archive;
+use super::{check_fixed_settings, open_archive};
 use crate::commands::operator::OperatorFlags;
 
 #[derive(clap::Args)]
@@ -34,7 +34,8 @@ pub struct Arguments {
 
 pub async fn write_checkpoints(arguments: Arguments) -> Result<()> {
     let config = load_cluster_config(&arguments.flags.cluster)?;
-    let (archive, hasher) = (open_archive(&config)?, load_hasher(&arguments, &config)?);
+    let archive = open_archive(&config)?;
+    let (credentials, hasher) = load_credentials(&arguments, &config)?;
     let cluster_id = config.cluster_id;
     if let [number, sequence, ref previous @ ..] = arguments.upload_plan[..] {
         let previous_number = previous.first().copied();
@@ -43,6 +44,7 @@ pub async fn write_checkpoints(arguments: Arguments) -> Result<()> {
         println!("{}", hex::encode(checkpoint.compute_hash(cluster_id)));
         return Ok(());
     }
+    check_fixed_settings(&arguments.flags, &config, &archive, Some(&credentials)).await?;
     while let Some(plan) = archive.retry_request(|| archive.plan_checkpoint(cluster_id)).await? {
         let uploader = spawn_uploader(plan).context("cannot start a second process")?;
         let checkpoint = compute_checkpoint(&archive, &config, hasher, plan, false).await?;
@@ -75,16 +77,19 @@ pub async fn write_checkpoints(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-fn load_hasher(arguments: &Arguments, config: &ClusterConfig) -> Result<IdHasher> {
+fn load_credentials(
+    arguments: &Arguments,
+    config: &ClusterConfig,
+) -> Result<(NodeCredentials, IdHasher)> {
     let directory = arguments.flags.get_directory();
     let nodes = config.nodes.iter().filter(|node| node.roles.contains(&Role::Lane));
     let mut paths = nodes.map(|node| directory.get_node_credentials_path(&node.name));
     let path = (arguments.credentials.clone().or_else(|| paths.find(|path| path.is_dir())))
         .context("no lane node has credentials beside the cluster file; add --credentials")?;
-    let key = NodeCredentials::load(&path)?.verify_id_hash_key(config.cluster_id)?;
-    Ok(IdHasher::new(
-        &key.with_context(|| format!("{path:?} are not the credentials of a lane node"))?,
-    ))
+    let credentials = NodeCredentials::load(&path)?;
+    let key = (credentials.verify_id_hash_key(config.cluster_id)?)
+        .with_context(|| format!("{path:?} are not the credentials of a lane node"))?;
+    Ok((credentials, IdHasher::new(&key)))
 }
 
 fn spawn_uploader(plan: CheckpointPlan) -> std::io::Result<tokio::process::Child> {

@@ -1,16 +1,20 @@
 //! `lanecast archive`: writes checkpoints, and prunes the history before one. No node takes part.
 
 mod checkpoint;
+mod key_check;
+pub(super) mod lane_routes;
+mod prune_bound;
 
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
-use lanecast_archive::{
-    Archive, ArchiveError, ArchiveStart, Checkpoint, PruneOutcome, list_variables,
-};
-use lanecast_protocol::{ClusterConfig, CommitTime, Position};
-use lanecast_transport::load_cluster_config;
+use lanecast_archive::{Archive, ArchiveError, ArchiveStart, PruneOutcome, list_variables};
+use lanecast_protocol::{ClusterConfig, Position};
+use lanecast_transport::{NodeCredentials, load_cluster_config};
 
+use self::key_check::check_keys;
+use self::lane_routes::RouteCheck;
+use self::prune_bound::{PruneBound, parse_bound};
 use super::OperatorFlags;
 use crate::commands::archive_progress::build_reader_runtime;
 
@@ -31,22 +35,6 @@ pub enum Command {
     },
 }
 
-#[derive(Clone, Copy)]
-pub enum PruneBound {
-    Position(Position),
-    Time(Option<CommitTime>),
-}
-
-fn parse_bound(text: &str) -> Result<PruneBound> {
-    if let Ok(position) = text.parse() {
-        return Ok(PruneBound::Position(Position(position)));
-    }
-    let time = humantime::parse_rfc3339(text)
-        .context("expected a position, or a time such as 2026-01-31T00:00:00Z")?;
-    let unix_ms = time.duration_since(std::time::UNIX_EPOCH)?.as_millis();
-    Ok(PruneBound::Time(CommitTime::from_unix_ms(unix_ms.try_into()?)))
-}
-
 pub fn run_command(command: Command) -> Result<ExitCode> {
     build_reader_runtime()?.block_on(async {
         match command {
@@ -65,20 +53,35 @@ pub(super) fn open_archive(config: &ClusterConfig) -> Result<Archive> {
     Ok(Archive::open(url, list_variables())?)
 }
 
+/// Checks and records what a restore needs to find the IDs of the checkpoints. Returns the end of `archive`.
+async fn check_fixed_settings(
+    flags: &OperatorFlags,
+    config: &ClusterConfig,
+    archive: &Archive,
+    credentials: Option<&NodeCredentials>,
+) -> Result<Position> {
+    let head = archive.retry_request(|| archive.read_head(config.cluster_id, None)).await?;
+    let Some(head) = head else { return Ok(Position(0)) };
+    let mut routes = RouteCheck::new(config, flags.load_registry().ok());
+    routes.check_archive(archive, &head).await?;
+    check_keys(config, archive, &flags.get_directory(), credentials).await?;
+    routes.record_home_regions(archive).await?;
+    Ok(head.get_end_position())
+}
+
 async fn prune_archive(
     flags: &OperatorFlags,
     before: PruneBound,
     discard_statements: bool,
 ) -> Result<()> {
     let config = load_cluster_config(&flags.cluster)?;
-    let is_eligible = |checkpoint: &Checkpoint| match before {
-        PruneBound::Position(position) => checkpoint.position <= position,
-        PruneBound::Time(time) => checkpoint.time < time,
-    };
     let archive = open_archive(&config)?;
+    before.check_ambiguity(check_fixed_settings(flags, &config, &archive, None).await?)?;
     let requires_statements = !discard_statements && archive.requires_statements(&config).await?;
     let PruneOutcome { start, removed_object_count } = match archive
-        .prune_history(config.cluster_id, requires_statements, is_eligible)
+        .prune_history(config.cluster_id, requires_statements, |checkpoint| {
+            before.is_after(checkpoint)
+        })
         .await
     {
         Err(error @ ArchiveError::StatementsNotArchived { .. }) => bail!(

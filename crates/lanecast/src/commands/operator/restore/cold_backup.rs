@@ -51,6 +51,7 @@ async fn fence_old_cluster(
     let archived_entries = head.as_ref().map_or(&[][..], |head| &head.contents.end.entries);
     let (plan, first_position) = plan_backup_restore(config, epoch.inventories, archived_entries)
         .map_err(|refusal| anyhow!(describe_refusal(config, refusal)))?;
+    let restore @ Restore { first_position, .. } = epoch.build_restore(first_position)?;
     ensure!(
         plan.minority_lanes.is_empty() || flags.allow_minority,
         "most members of lane {} have no inventory of a backup, so it may lack transactions from \
@@ -58,7 +59,6 @@ async fn fence_old_cluster(
          keeps the order below position {first_position}",
         plan.minority_lanes[0]
     );
-    let restore = epoch.build_restore(first_position)?;
     if let Some(archive) = archive {
         let next_config = ClusterConfig { restores: vec![restore], ..config.clone() };
         let fence = Segment::build_fence(&next_config, head.as_deref()).expect("the epoch is new");

@@ -22,6 +22,8 @@ use lanecast_setup::{ClusterEditor, Registry};
 use lanecast_transport::Subject;
 use tokio::net::{TcpStream, UdpSocket, lookup_host};
 
+use super::directories::NodePaths;
+use super::unlisted_epochs::find_unlisted_position;
 use super::{MANIFEST_NAME, RestoreFiles, print_line, write_restore_file};
 
 /// It covers one retransmission of a connection request.
@@ -31,6 +33,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct NewEpoch<'a> {
     pub config: &'a ClusterConfig,
     pub inventories: &'a [Inventory],
+    /// Those that this command has inspected.
+    pub nodes: &'a [NodePaths<'a>],
     pub files: &'a RestoreFiles,
     pub editor: ClusterEditor,
 }
@@ -91,8 +95,15 @@ impl NewEpoch<'_> {
             })
     }
 
-    /// Returns the cluster file's entry for the restore of a cold backup.
+    /// Returns the cluster file's entry for the restore of a cold backup. The epochs that only the directories on
+    /// this machine know lower `first_position`.
     pub fn build_restore(&self, first_position: Position) -> Result<Restore> {
+        let directory = self.files.flags.get_directory();
+        let paths = self.config.nodes.iter().map(|node| directory.get_node_data_path(&node.name));
+        let first_position = (paths
+            .chain(self.nodes.iter().map(|paths| paths.data_directory.clone())))
+        .filter_map(|path| find_unlisted_position(self.config, &path))
+        .fold(first_position, Ord::min);
         // The cluster file may itself be from a backup, and lack the last epochs.
         let epoch = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().max(self.config.get_epoch() + 1);
         let generation_id = Some(draw_generation_id());

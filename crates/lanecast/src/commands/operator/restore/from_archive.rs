@@ -19,6 +19,7 @@ use super::directories::NodePaths;
 use super::epoch::{NewEpoch, append_first_segment, check_no_writer, draw_generation_id};
 use super::{REPEAT_ADVICE, get_node_name, print_line, print_outcome};
 use crate::commands::archive_progress::build_progress_bar;
+use crate::commands::operator::archive::lane_routes::RouteCheck;
 
 /// A cluster that orders transactions adds a segment every second.
 const QUIET_DURATION: Duration = Duration::from_secs(3);
@@ -32,6 +33,8 @@ pub async fn plan_restore(
 ) -> Result<()> {
     let config = epoch.config;
     let head = read_quiet_head(&epoch, archive).await.context("nothing was changed")?;
+    let mut routes = RouteCheck::new(config, epoch.files.flags.load_registry().ok());
+    routes.check_archive(archive, &head).await.context("nothing was changed")?;
     let (head_end, generation_id) = (head.get_end_position(), draw_generation_id());
     let end = last_position.map_or(head_end, |position| Position(position.saturating_add(1)));
     ensure!(
@@ -53,7 +56,7 @@ pub async fn plan_restore(
         }
     };
     let start_epoch = async {
-        let restores = fill_directories(config, archive, &segment, nodes).await?;
+        let restores = fill_directories(config, archive, &segment, &mut routes, nodes).await?;
         let first_position = archive
             .retry_request(|| archive.find_first_lost_position(config, &last_segment))
             .await?;
@@ -64,6 +67,7 @@ pub async fn plan_restore(
         };
         // The scan may have taken hours.
         epoch.check_old_majority().await?;
+        routes.record_home_regions(archive).await?;
         if end < head_end {
             let read_head = || archive.read_head(config.cluster_id, Some(&head));
             check_no_writer(archive.retry_request(read_head).await?, &head)?;
@@ -88,13 +92,17 @@ pub async fn apply_manifest(
     archive: &Archive,
     nodes: &[NodePaths<'_>],
 ) -> Result<()> {
+    let mut routes = RouteCheck::new(config, None);
     let check_nodes = async {
         nodes.iter().try_for_each(|paths| paths.check_unused(config))?;
-        read_restore_segment(config, manifest, archive).await
+        let segment = Arc::new(read_restore_segment(config, manifest, archive).await?);
+        routes.check_archive(archive, &segment).await.map(|()| segment)
     };
     let segment = check_nodes.await.context("nothing was changed")?;
     let restores = match nodes.iter().any(NodePaths::is_lane_node) {
-        true => fill_directories(config, archive, &segment, nodes).await.context(REPEAT_ADVICE)?,
+        true => fill_directories(config, archive, &segment, &mut routes, nodes)
+            .await
+            .context(REPEAT_ADVICE)?,
         false => Vec::new(),
     };
     finish_directories(config, &segment, restores, nodes)
@@ -155,6 +163,7 @@ async fn fill_directories<'a>(
     config: &'a ClusterConfig,
     archive: &Archive,
     segment: &'a Segment,
+    routes: &mut RouteCheck<'_>,
     nodes: &[NodePaths<'a>],
 ) -> Result<Vec<LaneRestore<'a>>> {
     let found =
@@ -190,7 +199,7 @@ async fn fill_directories<'a>(
             load_ids(archive, iter_parts(), is_member, loader)
         })?);
     }
-    insert_archived_ids(config, archive, previous, segment, &mut restores).await?;
+    insert_archived_ids(config, archive, previous, segment, routes, &mut restores).await?;
     restores.iter_mut().try_for_each(LaneRestore::write_logs)?;
     Ok(restores)
 }
@@ -223,12 +232,14 @@ async fn insert_archived_ids(
     archive: &Archive,
     previous: Option<Arc<Segment>>,
     restore_segment: &Segment,
+    routes: &mut RouteCheck<'_>,
     restores: &mut [LaneRestore<'_>],
 ) -> Result<()> {
     let Segment { cluster_id, sequence, .. } = *restore_segment;
     let bar = build_progress_bar();
     bar.set_length(restore_segment.get_end_position().0);
     let mut insert_batch = |archived: &ArchivedBatch| {
+        routes.check_batch(archived)?;
         let lanes = list_batch_lanes(config, archived)?;
         restores.iter_mut().try_for_each(|restore| restore.insert_ids(&lanes, archived))?;
         bar.set_position(archived.get_end_position().0);

@@ -8,6 +8,7 @@ mod cold_backup;
 mod directories;
 mod epoch;
 mod from_archive;
+mod unlisted_epochs;
 
 use std::fs;
 use std::io::{self, Write};
@@ -24,6 +25,7 @@ use serde::de::DeserializeOwned;
 
 use self::directories::NodeFlags;
 use self::epoch::NewEpoch;
+use self::unlisted_epochs::check_planned_position;
 use super::OperatorFlags;
 use super::archive::open_archive;
 use crate::commands::archive_progress::build_reader_runtime;
@@ -141,7 +143,7 @@ async fn plan_restore(files: &RestoreFiles, plan: &PlanFlags) -> Result<()> {
     let editor = files.flags.open_editor()?;
     let config = load_cluster_config(&files.flags.cluster)?;
     let inventories = files.load_inventories(&config).context("nothing was changed")?;
-    let epoch = NewEpoch { config: &config, inventories: &inventories, files, editor };
+    let epoch = NewEpoch { config: &config, inventories: &inventories, nodes: &[], files, editor };
     match plan.from_archive {
         true => {
             from_archive::plan_restore(epoch, &open_archive(&config)?, plan.to_position, &[]).await
@@ -159,7 +161,10 @@ async fn apply_manifest(files: &RestoreFiles, nodes: &NodeFlags) -> Result<()> {
         for paths in nodes.select_nodes(&config, &files.flags, from_archive)? {
             match paths.find_final_state(&manifest)? {
                 Some(state) => print_outcome(&paths.node.name, state),
-                None => pending_nodes.push(paths),
+                None => {
+                    check_planned_position(&config, &manifest.restore, &paths.data_directory)?;
+                    pending_nodes.push(paths);
+                }
             }
         }
         anyhow::Ok((manifest, pending_nodes))
@@ -186,7 +191,8 @@ async fn run_all_steps(files: &RestoreFiles, nodes: &NodeFlags, plan: &PlanFlags
             let inventory = paths.inspect_directory(&config, plan.from_archive).await;
             inventories.extend(inventory.context("nothing was changed")?);
         }
-        let epoch = NewEpoch { config: &config, inventories: &inventories, files, editor };
+        let epoch =
+            NewEpoch { config: &config, inventories: &inventories, nodes: &nodes, files, editor };
         match plan.from_archive {
             true => {
                 from_archive::plan_restore(epoch, &open_archive(&config)?, plan.to_position, &nodes)

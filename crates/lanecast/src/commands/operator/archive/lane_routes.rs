@@ -1,0 +1,132 @@
+//! Checks that the cluster file sends each archived ID to the lane that has ordered it. A restore stores an ID only in
+//! that lane, so another one would order its retry again.
+//!
+//! The archived batches show a changed `home_region`. The archive also records the home regions, since a prune may
+//! leave no batch.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use lanecast_archive::{Archive, ArchivedBatch, FixedSetting, Segment};
+use lanecast_protocol::{
+    ClientId, ClientIdentity, ClusterConfig, LaneRouter, Position, TIMER_PAYLOAD_TAG, Transaction,
+};
+use lanecast_setup::Registry;
+
+const SAMPLE_BLOCK_COUNT: u64 = 32;
+/// A change moves many IDs of each bank that it affects, so the start of each batch suffices.
+const SAMPLE_TRANSACTION_COUNT: usize = 16;
+const SETTING: FixedSetting = FixedSetting::HomeRegions;
+const ADVICE: &str = "retries would be ordered again, so keep lanes[].home_region and the order of the lanes as \
+    in the cluster's own file";
+
+pub struct RouteCheck<'a> {
+    config: &'a ClusterConfig,
+    /// For each home region that a client can have, given its certificate and its transactions so far.
+    routers: HashMap<ClientId, Vec<LaneRouter>>,
+    /// That of the last restore from the archive, with which an earlier release may have changed the home regions.
+    first_position: Position,
+    is_recorded: bool,
+}
+
+impl<'a> RouteCheck<'a> {
+    /// A client that `registry` lacks may have any one home region.
+    pub fn new(config: &'a ClusterConfig, registry: Option<Registry>) -> RouteCheck<'a> {
+        let certificates = registry.iter().flat_map(|registry| &registry.certificates);
+        let routers = certificates
+            .filter(|certificate| certificate.identity.cluster_id == config.cluster_id)
+            .filter_map(|certificate| certificate.get_client())
+            .map(|client| (client.client_id, vec![config.build_lane_router(client)]));
+        let restore = config.restores.iter().rfind(|restore| restore.archive_segment.is_some());
+        let first_position = restore.map_or(Position(0), |restore| restore.first_position);
+        RouteCheck { config, routers: routers.collect(), first_position, is_recorded: false }
+    }
+
+    /// Compares the recorded home regions, or without them a sample of the blocks through `head`.
+    pub async fn check_archive(&mut self, archive: &Archive, head: &Arc<Segment>) -> Result<()> {
+        head.check_lane_count(self.config)?;
+        let Some(recorded) = archive.read_setting(head.cluster_id, SETTING).await? else {
+            return self.check_sample(archive, head).await;
+        };
+        let configured = self.format_home_regions();
+        ensure!(
+            recorded == configured,
+            "the lanes of the cluster file have home_regions={configured}, but the archive records \
+             {recorded} in {}; {ADVICE}",
+            SETTING.get_name()
+        );
+        self.is_recorded = true;
+        Ok(())
+    }
+
+    /// Requires that [`RouteCheck::check_archive`] has passed.
+    pub async fn record_home_regions(&self, archive: &Archive) -> Result<()> {
+        if !self.is_recorded {
+            archive
+                .record_setting(self.config.cluster_id, SETTING, &self.format_home_regions())
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// A batch of version 1 states no lane, and is restored to each possible one.
+    pub fn check_batch(&mut self, archived: &ArchivedBatch) -> Result<()> {
+        let lane = archived.lane.filter(|_| archived.first_position >= self.first_position);
+        let (config, Some(lane)) = (self.config, lane) else { return Ok(()) };
+        let transactions = archived.batch.iter().zip(archived.first_position.0..);
+        for (transaction, position) in transactions.take(SAMPLE_TRANSACTION_COUNT) {
+            // No client's certificate has selected the lane of these.
+            if transaction.is_control_record() || is_timer(transaction) {
+                continue;
+            }
+            let client_id = transaction.client_id;
+            let routers = self.routers.entry(client_id).or_insert_with(|| {
+                let regions = config.regions.iter().cloned().chain([String::new()]);
+                let clients = regions.map(|home_region| ClientIdentity { client_id, home_region });
+                clients.map(|client| config.build_lane_router(&client)).collect()
+            });
+            routers.retain(|router| router.select_lane(transaction.id) == lane);
+            ensure!(
+                !routers.is_empty(),
+                "lane={lane} has ordered position={position} of client_id={client_id}, but the \
+                 cluster file sends that ID to another lane; {ADVICE}"
+            );
+        }
+        Ok(())
+    }
+
+    /// It skips damaged and pruned blocks: the reader that needs one reports it.
+    async fn check_sample(&mut self, archive: &Archive, head: &Arc<Segment>) -> Result<()> {
+        let start = archive.retry_request(|| archive.read_archive_start()).await?;
+        let start = start.map_or(Position(0), |start| start.position).max(self.first_position);
+        let (mut position, end) = (start.0, head.get_end_position().0);
+        let stride = (end.saturating_sub(position) / SAMPLE_BLOCK_COUNT).max(1);
+        while position < end {
+            let read_block = || async {
+                let segment = archive.find_segment(Position(position), head, head.clone()).await?;
+                let block =
+                    segment.find_block(Position(position)).expect("the segment has the position");
+                archive.read_block(&segment, block).await
+            };
+            let batches = match archive.retry_request(read_block).await {
+                Err(error) if error.is_invalid_object() => Vec::new(),
+                result => result?,
+            };
+            batches.iter().try_for_each(|archived| self.check_batch(archived))?;
+            let block_end = batches.last().map_or(0, |archived| archived.get_end_position().0);
+            position = block_end.max(position + stride);
+        }
+        Ok(())
+    }
+
+    fn format_home_regions(&self) -> String {
+        let regions = self.config.lanes.iter().map(|lane| lane.home_region.as_str());
+        Vec::from_iter(regions).join(",")
+    }
+}
+
+fn is_timer(transaction: Transaction<'_>) -> bool {
+    transaction.client_id == ClientId::OPERATOR
+        && transaction.payload.starts_with(&[TIMER_PAYLOAD_TAG])
+}
