@@ -1,6 +1,7 @@
 //! The thread that fills gaps: it copies the segments and blocks of peers, imports those of the archive's
 //! checkpoints, and replays the order for the rest.
 
+use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -21,7 +22,10 @@ use crate::workers::POLL_INTERVAL;
 
 /// The time after which a gap that no source could reduce is tried again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);
+/// The timeout of a request for a header, after which its peer counts as silent.
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+/// It allows a link of 11 kB/s.
+const CHUNK_TIMEOUT_MAX: Duration = Duration::from_secs(192);
 
 /// Of the errors of two sources, returns the one whose source is more likely to have a gap's positions.
 pub(crate) fn select_less_conclusive(first: io::Error, second: io::Error) -> io::Error {
@@ -37,6 +41,8 @@ pub(crate) struct Backfill {
     pub options: StatementOptions,
     pub requests: Sender<BackfillRequest>,
     pub is_stopped: Arc<AtomicBool>,
+    /// The progress of a reply is not observable, so the timeout of a request for bytes doubles until one arrives.
+    pub chunk_timeout: Cell<Duration>,
 }
 
 impl Backfill {
@@ -172,10 +178,22 @@ impl Backfill {
     }
 
     fn ask_peer(&self, peer: NodeId, request: TransferRequest) -> io::Result<Vec<u8>> {
+        let is_header =
+            matches!(request, TransferRequest::Chunk(ChunkRequest { offset: u64::MAX, .. }));
         let request = postcard::to_vec(&request).expect("a request is serializable");
         let (reply, receiver) = channel();
         self.requests.send(BackfillRequest::AskPeer { peer, request, reply }).ok();
-        self.receive_reply(&receiver, PEER_TIMEOUT).map(Vec::from)
+        if is_header {
+            return self.receive_reply(&receiver, PEER_TIMEOUT).map(Vec::from);
+        }
+        let (start_time, timeout) = (Instant::now(), self.chunk_timeout.get().max(PEER_TIMEOUT));
+        let outcome = self.receive_reply(&receiver, timeout);
+        if outcome.is_err() {
+            self.chunk_timeout.set(CHUNK_TIMEOUT_MAX.min(timeout * 2));
+        } else if outcome.as_ref().is_ok_and(|bytes| bytes.len() as u64 >= CHUNK_BYTES) {
+            self.chunk_timeout.set(timeout.min(start_time.elapsed() * 4));
+        }
+        outcome.map(Vec::from)
     }
 
     fn fetch_chunk(
@@ -200,8 +218,9 @@ impl Backfill {
         is_damaged: bool,
     ) -> io::Result<()> {
         let mut position = gap.start;
-        // Each retry finds a damaged segment again, so the first request is only for its header.
-        let offset = if is_damaged { u64::MAX } else { 0 };
+        // The first request is only for the header. It tells a silent peer from a slow one, and each retry finds a
+        // damaged segment again.
+        let offset = u64::MAX;
         while position < gap.end {
             let last_position = Position(gap.end.0 - 1);
             let (header, mut chunk) = match self

@@ -90,6 +90,7 @@ impl Workers {
             options,
             requests,
             is_stopped: is_stopped.clone(),
+            chunk_timeout: Default::default(),
         };
         let (peer_requests, peer_receiver) =
             sync_channel::<(PeerRequest, AnswerSender)>(PEER_REQUEST_COUNT_MAX);

@@ -454,15 +454,15 @@ async fn verification_continues_at_the_start_that_a_concurrent_prune_sets() {
 
 #[tokio::test]
 async fn long_run_of_missing_segments_hides_only_its_own_positions() {
-    let test = TestArchive::create(CLUSTER_ID, 70).await;
-    (3..50).for_each(|sequence| fs::remove_file(test.get_segment_path(sequence)).unwrap());
+    let test = TestArchive::create(CLUSTER_ID, 100).await;
+    (3..90).for_each(|sequence| fs::remove_file(test.get_segment_path(sequence)).unwrap());
     let head = test.head.clone().unwrap();
-    for sequence in 0..70 {
+    for sequence in 0..100 {
         let position = Position(sequence * SEGMENT_POSITION_COUNT);
         match test.archive.find_segment(position, &head, head.clone()).await {
             Ok(segment) => assert_eq!(segment.sequence, sequence),
-            Err(ArchiveError::InvalidRange { end, .. }) if (3..50).contains(&sequence) => {
-                assert_eq!(end.0, 50 * SEGMENT_POSITION_COUNT)
+            Err(ArchiveError::InvalidRange { end, .. }) if (3..90).contains(&sequence) => {
+                assert_eq!(end.0, 90 * SEGMENT_POSITION_COUNT)
             }
             Err(error) => panic!("sequence={sequence}: {error}"),
         }

@@ -184,3 +184,26 @@ fn gap_is_not_final_while_a_peer_may_rebuild_it_from_its_base() {
     serve_trimmed_logs(sources.peer.as_mut().unwrap(), &order, Order::get_position(100));
     sources.wait_until_complete(&mut replica);
 }
+
+#[test]
+fn segment_is_copied_over_a_link_on_which_a_chunk_takes_longer_than_a_peers_timeout() {
+    let order = Order::generate(48, BATCH_COUNT);
+    let (mut peer, snapshot) = build_peer(&order, 100, 1 << 20);
+    let mut replica = start_replica(&MemoryDisk::default(), OPTIONS);
+    restore_snapshot(&mut replica, &snapshot);
+    let deadline = Instant::now() + TIMEOUT;
+    while replica.ledger.is_backfill_pending() {
+        assert!(Instant::now() < deadline, "the copy never ends");
+        match replica.take_request() {
+            Some(BackfillRequest::AskPeer { request, reply, .. }) => {
+                let bytes = peer.ledger.answer_peer(request).unwrap().recv().unwrap().unwrap();
+                std::thread::sleep(Duration::from_secs(if bytes.len() > 100 { 4 } else { 0 }));
+                reply.send(bytes.into()).ok();
+            }
+            Some(request) => Sources { order: &order, has_log: false, peer: Some(&mut peer) }
+                .serve_request(request),
+            None => std::thread::sleep(Duration::from_millis(1)),
+        }
+    }
+    replica.check_all_statements(&order);
+}
