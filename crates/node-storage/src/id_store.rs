@@ -14,7 +14,8 @@ use lanecast_storage::disk::Disk;
 use lanecast_storage::{
     ID_INDEX_DIRECTORY_NAME, IdIndex, IdIndexError, IdIndexOptions, IdTransfer,
 };
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+
+use crate::read_memory_bytes;
 
 /// The filters of the index may take one part in this many of the memory.
 const FILTER_MEMORY_DIVISOR: u64 = 2;
@@ -33,18 +34,8 @@ pub(crate) fn build_system_options() -> IdIndexOptions {
         );
         return defaults;
     };
+    tracing::info!(memory_bytes, "sizing the ID filters for this memory");
     IdIndexOptions { filter_bytes_max: memory_bytes / FILTER_MEMORY_DIVISOR, ..defaults }
-}
-
-/// Returns the machine's memory, or the lowest limit of this process's cgroup and its ancestors.
-pub fn read_memory_bytes() -> Option<u64> {
-    let (mut system, pid) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
-    system.refresh_memory();
-    let processes = ProcessesToUpdate::Some(&[pid]);
-    system.refresh_processes_specifics(processes, false, ProcessRefreshKind::nothing());
-    let limits = system.process(pid).and_then(|process| process.cgroup_limits());
-    Some(limits.map_or(system.total_memory(), |limits| limits.total_memory))
-        .filter(|&bytes| bytes > 0)
 }
 
 pub struct DiskIdStore(pub IdIndex);
