@@ -3,6 +3,8 @@
 //!
 //! No peer confirms this copy, so each block of rows has a sum. A read of a damaged block panics.
 
+use std::ops::Range;
+
 use lanecast_ledger::{AccountId, Currency, Ledger};
 
 const BLOCK_ROW_COUNT: usize = 512;
@@ -78,15 +80,22 @@ impl Balances {
         *sum = sum.wrapping_add(weigh_amount(row_index, amount));
     }
 
-    /// Returns for each row whether its account has `currency`.
-    pub fn select_currency(&self, currency: Currency) -> Vec<bool> {
-        let (mut selection, mut is_selected) = (Vec::with_capacity(self.rows.len()), false);
-        for &[run @ (first_row_index, other), copy] in &self.currency_runs {
+    /// Returns the ascending ranges of the rows whose accounts have `currency`, and verifies those rows.
+    pub fn select_currency(&self, currency: Currency) -> Vec<Range<usize>> {
+        let (mut selection, mut verified_count) = (Vec::new(), 0);
+        for (index, &[run @ (first_row_index, other), copy]) in
+            self.currency_runs.iter().enumerate()
+        {
             assert!(run == copy, "the statements' currencies are corrupt in this process's memory");
-            selection.resize(first_row_index as usize, is_selected);
-            is_selected = other == currency;
+            if other == currency {
+                let next_run = self.currency_runs.get(index + 1);
+                let end = next_run.map_or(self.rows.len(), |[(first, _), _]| *first as usize);
+                let first_block = verified_count.max(first_row_index as usize / BLOCK_ROW_COUNT);
+                verified_count = end.div_ceil(BLOCK_ROW_COUNT);
+                (first_block..verified_count).for_each(|index| self.assert_block_intact(index));
+                selection.push(first_row_index as usize..end);
+            }
         }
-        selection.resize(self.rows.len(), is_selected);
         selection
     }
 
@@ -149,6 +158,20 @@ impl Balances {
             (0..count).map(move |offset| {
                 (AccountId(first.0 + u64::from(offset)), (first_row_index + offset) as usize)
             })
+        })
+    }
+
+    /// Does what `iter_accounts` does, for the ascending ranges of rows in `selection`.
+    pub fn iter_selected_accounts(
+        &self,
+        selection: &[Range<usize>],
+    ) -> impl Iterator<Item = (AccountId, usize)> {
+        self.ranges.iter().flat_map(move |&AccountRange { first, count, first_row_index }| {
+            let (start, end) = (first_row_index as usize, (first_row_index + count) as usize);
+            let later = &selection[selection.partition_point(|rows| rows.end <= start)..];
+            (later.iter().take_while(move |rows| rows.start < end))
+                .flat_map(move |rows| rows.start.max(start)..rows.end.min(end))
+                .map(move |row_index| (AccountId(first.0 + (row_index - start) as u64), row_index))
         })
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! Invariants:
 //! - `balances` are those before the open segment's first position.
-//! - The first segment after a start, and after a failed write, is full. So is that of an interest
-//!   run, which has only that position.
+//! - The first segment after a start, and after a failed write, is full.
+//! - An interest run has a segment of its own, which is full if most accounts have its currency.
 //! - A failed write loses only that segment, which becomes a gap.
 
 use std::io;
@@ -23,6 +23,9 @@ use crate::page_reader::AccountView;
 /// A full segment follows this many entries per account. It adds about 5% to the size, and bounds the
 /// search for an opening balance.
 const FULL_SEGMENT_INTERVAL: usize = 8;
+
+/// Toward that interval, this many deltas of interest runs count at least as one segment of the usual size.
+const INTEREST_SEGMENT_DIVISOR: usize = 4;
 
 pub(crate) struct Indexer {
     catalog: Arc<Catalog>,
@@ -126,8 +129,8 @@ impl Indexer {
                 Operation::decode(transaction.payload).expect("the ledger has posted it").0
             });
             if let Some(run) = operation.as_ref().and_then(InterestRun::from_operation) {
-                self.seal_segment(&head);
-                head = self.index_interest(record, run);
+                let next_head = if head.is_empty() { head } else { self.seal_segment(&head) };
+                head = self.index_interest(record, run, next_head.name.is_full);
                 continue;
             }
             if let Some(operation) = &operation {
@@ -189,9 +192,20 @@ impl Indexer {
     /// Stores the segment of `head`, and returns the head of the next one.
     fn seal_segment(&mut self, head: &SegmentHead) -> SegmentHead {
         let is_stored = self.store_entries(head);
-        let earlier_count = if head.name.is_full { 0 } else { self.delta_entry_count };
-        self.delta_entry_count = earlier_count + self.entries.count_entries();
+        let entry_count = self.entries.count_entries();
         self.entries.drain_into(&mut self.balances);
+        self.open_next_segment(head, entry_count, is_stored)
+    }
+
+    /// Returns the head of the segment after that of `head`, which has `entry_count` entries.
+    fn open_next_segment(
+        &mut self,
+        head: &SegmentHead,
+        entry_count: usize,
+        is_stored: bool,
+    ) -> SegmentHead {
+        let earlier_count = if head.name.is_full { 0 } else { self.delta_entry_count };
+        self.delta_entry_count = earlier_count + entry_count;
         let is_full = !is_stored
             || self.delta_entry_count >= FULL_SEGMENT_INTERVAL * self.balances.get_rows().len();
         self.open_segment(head.extent.end_position, is_full)
@@ -218,42 +232,59 @@ impl Indexer {
         &mut self,
         record: TransactionRecord<'_>,
         InterestRun { rate, currency, funding_account, .. }: InterestRun,
+        must_be_full: bool,
     ) -> SegmentHead {
-        self.balances.assert_intact();
-        let funding_index =
-            self.balances.find_row(funding_account).expect("the ledger has posted it");
-        let has_currency = self.balances.select_currency(currency);
-        let others = self
-            .balances
-            .get_rows()
-            .iter()
-            .enumerate()
-            .filter(|&(index, _)| index != funding_index && has_currency[index]);
-        let funding_amount = others
-            .fold(0, |sum: i64, (_, &balance)| sum.wrapping_sub(rate.compute_interest(balance)));
+        let (balances, position) = (&self.balances, record.position);
+        let (selection, rows) = (balances.select_currency(currency), balances.get_rows());
+        let iter_rows = || selection.iter().cloned().flatten();
+        let funding_index = balances.find_row(funding_account).expect("the ledger has posted it");
+        let funding_amount = (iter_rows().filter(|&index| index != funding_index))
+            .fold(0, |sum: i64, index| sum.wrapping_sub(rate.compute_interest(rows[index])));
         let compute_amount = |row_index: usize, balance| match row_index == funding_index {
             true => funding_amount,
-            false if has_currency[row_index] => rate.compute_interest(balance),
-            false => 0,
+            false => rate.compute_interest(balance),
         };
-        let position = record.position;
-        let mut head = SegmentHead::new(SegmentName::new(position, true));
+        let account_count: usize = selection.iter().map(ExactSizeIterator::len).sum();
+        let is_full = must_be_full || 2 * account_count > rows.len();
+        let mut head = SegmentHead::new(SegmentName::new(position, is_full));
         head.push_transaction(record);
         head.push_position(record.time);
         let is_stored = self.store_segment(&head, |writer| {
-            self.balances.iter_accounts().try_for_each(|(account, row_index)| {
-                let balance = self.balances.get_rows()[row_index];
-                let amount = compute_amount(row_index, balance);
-                let change = (amount != 0).then_some((position, Change::Interest { amount }));
-                writer.push_account(account, balance, change.as_slice())
+            let mut selected =
+                balances.iter_selected_accounts(&selection).filter_map(|(account, row_index)| {
+                    let amount = compute_amount(row_index, rows[row_index]);
+                    (amount != 0).then_some((
+                        account,
+                        row_index,
+                        [(position, Change::Interest { amount })],
+                    ))
+                });
+            if !is_full {
+                return selected.try_for_each(|(account, row_index, changes)| {
+                    writer.push_account(account, rows[row_index], &changes)
+                });
+            }
+            balances.assert_intact();
+            let mut selected = selected.peekable();
+            balances.iter_accounts().try_for_each(|(account, row_index)| {
+                let own = selected.next_if(|&(other, ..)| other == account);
+                writer.push_account(
+                    account,
+                    rows[row_index],
+                    own.as_ref().map_or(&[], |(.., changes)| changes),
+                )
             })
         });
-        for row_index in 0..self.balances.get_rows().len() {
+        for row_index in iter_rows() {
             let amount = compute_amount(row_index, self.balances.get_rows()[row_index]);
             self.balances.add_to_row(row_index, amount);
         }
-        self.delta_entry_count = 0;
-        self.open_segment(head.extent.end_position, !is_stored)
+        let count_min = self.options.segment_entry_count / INTEREST_SEGMENT_DIVISOR;
+        self.open_next_segment(
+            &head,
+            if is_full { 0 } else { account_count.max(count_min) },
+            is_stored,
+        )
     }
 
     fn open_segment(&self, first_position: Position, is_full: bool) -> SegmentHead {

@@ -85,6 +85,54 @@ fn interest_above_the_range_of_an_amount_becomes_two_entries() {
 }
 
 #[test]
+fn interest_run_stores_only_the_accounts_of_its_currency_unless_they_are_most() {
+    use lanecast_ledger::{BusinessDate, Currency, Operation};
+    // The accounts are opened in pairs. Of every five pairs, the first two have a currency of their own.
+    let currencies =
+        ["CHF", "USD", "EUR", "EUR", "EUR"].map(|code| code.parse::<Currency>().unwrap());
+    let order = Order::generate_with(1, 60, RuleVersion(2), |position, random| {
+        let (pair_index, run_index) = (position * 3 % 20, position / 2 % 5);
+        let operation = match position {
+            0..20 => Operation::OpenCurrencyAccounts {
+                first: AccountId(2 * pair_index),
+                count: 2,
+                owner: Default::default(),
+                overdraft_limit: 1 << 40,
+                currency: currencies[pair_index as usize % 5],
+            },
+            _ if position % 20 < 10 || position % 5 == 2 => {
+                let debit = 2 * random.random_range(0..20);
+                Operation::Transfer {
+                    debit: AccountId(debit),
+                    credit: AccountId(debit + 1),
+                    amount: 10_000,
+                }
+            }
+            _ => Operation::CurrencyInterestRun {
+                rate_ppb: 10_000_000,
+                business_date: BusinessDate(position as u16),
+                funding_account: AccountId(2 * (run_index % 3)),
+                debit_rate_ppb: 20_000_000,
+                currency: currencies[run_index as usize % 3],
+            },
+        };
+        (0, operation)
+    });
+    assert!(order.results.iter().all(|&result| result == lanecast_protocol::ResultCode::SUCCESS));
+    let mut replica = TestReplica::open(&MemoryDisk::default(), OPTIONS);
+    replica.ledger.set_rule_version(RuleVersion(2));
+    replica.apply_until(&order, 30);
+    let snapshot = replica.take_snapshot();
+    let has_file = |name| replica.list_files().iter().any(|path| path.ends_with(name));
+    // The runs of CHF and of EUR.
+    assert!(has_file("00000000000000000031.delta") && has_file("00000000000000000034.full"));
+    replica.check_all_statements(&order);
+    replica.restore_snapshot(&snapshot);
+    replica.apply_until(&order, 60);
+    replica.check_all_statements(&order);
+}
+
+#[test]
 fn restart_from_a_snapshot_after_a_power_loss_leaves_no_gap() {
     let (order, disk) = (Order::generate(5, BATCH_COUNT), MemoryDisk::default());
     let (mut replica, mut random) = (TestReplica::open(&disk, OPTIONS), StdRng::seed_from_u64(5));

@@ -81,7 +81,8 @@ fn list_changes(operation: Operation, before: &Ledger, after: &Ledger) -> Vec<(A
         Operation::SetLimit { account, overdraft_limit } => {
             vec![(account, Change::LimitChanged { overdraft_limit })]
         }
-        Operation::OpenAccounts { first, count, overdraft_limit, .. } => (first.0
+        Operation::OpenAccounts { first, count, overdraft_limit, .. }
+        | Operation::OpenCurrencyAccounts { first, count, overdraft_limit, .. } => (first.0
             ..first.0 + u64::from(count))
             .map(|id| (AccountId(id), Change::Opened { overdraft_limit }))
             .collect(),
