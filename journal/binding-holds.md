@@ -37,4 +37,12 @@ The statement indexer has its own copy of the effects of each operation, which w
 
 ## Cost
 
-COST
+`ledger_bench` with 10 million accounts, release builds on an idle 32-core virtual machine, three alternating runs, in ns per operation:
+
+| | Rule version 2 | Rule version 3 |
+|---|---|---|
+| `reserve` and `post`, 10,000 holds open | 316, 189, 222 | 380, 375, 375 |
+| Transfers, Zipf 1.0 | 78, 49, 68 | 63, 48, 47 |
+
+A hold operation takes about 150 ns longer, which leaves 2.7 million a second on one core. The transfers' difference is noise. The second measurement, with 500,000 open holds, failed under version 3: the benchmark itself reused its numbers.
+The tables take up to 470 MB, and up to 390 MB of a snapshot.

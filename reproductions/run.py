@@ -34,6 +34,7 @@ MANUAL_NAMES = {
     "operations/overdue_calls_with_degraded_gateways",
     "operations/recovery_from_index_beside_stalled_log",
     "operations/retries_with_cached_id_filters",
+    "operations/rolling_upgrade_from_0_4_0",
     "operations/snapshot_downloads_outlast_leases",
 }
 
