@@ -49,8 +49,9 @@ final class Exchange {
         unsentBody = new AtomicReference<>(body);
         request = HttpRequest.newBuilder(node.address.resolve("/v1/" + path));
         if (body != null) {
-            request.header("Content-Type", "application/json")
-                    .POST(HttpRequest.BodyPublishers.fromPublisher(this::publishBody, body.length));
+            int byteCount = body.length;
+            request.header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.fromPublisher(
+                    subscriber -> publishBody(subscriber, byteCount), byteCount));
         }
     }
 
@@ -113,9 +114,11 @@ final class Exchange {
     }
 
     /** The HTTP client calls this once it has a connection, and asks for each buffer when its socket has room. */
-    private void publishBody(Flow.Subscriber<? super ByteBuffer> subscriber) {
+    private void publishBody(Flow.Subscriber<? super ByteBuffer> subscriber, int byteCount) {
         byte[] body = unsentBody.getAndSet(null);
-        HttpRequest.BodyPublishers.ofByteArray(body == null ? new byte[0] : body).subscribe(new Flow.Subscriber<>() {
+        // The node refuses zeros in place of a withdrawn body, and keeps the connection.
+        byte[] bytes = body == null ? new byte[byteCount] : body;
+        HttpRequest.BodyPublishers.ofByteArray(bytes).subscribe(new Flow.Subscriber<>() {
             @Override
             public void onSubscribe(Flow.Subscription subscription) {
                 subscriber.onSubscribe(subscription);

@@ -7,6 +7,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
@@ -14,6 +15,11 @@ import java.util.concurrent.TimeoutException;
 final class Node {
     /** A node gets a probe after this time without a byte, and has failed if that times out. */
     private static final long PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+    /**
+     * A request that its caller gives up may run until it is this old. Cancelling it would close its connection, and
+     * with a short timeout the handshakes of the next requests would make those late too.
+     */
+    private static final long GRACE_PERIOD_NS = TimeUnit.SECONDS.toNanos(2);
 
     final URI address;
     /** When a byte of any response last arrived. */
@@ -22,6 +28,7 @@ final class Node {
     long failureNumber;
     long recoveryTime;
     private final HttpClient http;
+    private final Semaphore gracePermits = new Semaphore(CallQueue.SENDER_COUNT);
     private CompletableFuture<?> sharedProbe;
     private long probeTimeoutNs = PROBE_INTERVAL_NS;
 
@@ -32,11 +39,12 @@ final class Node {
 
     /** Sends the request of {@code exchange}, and returns the JSON object of the response. */
     JsonNode fetchJson(Exchange exchange, long deadline) throws IOException, InterruptedException {
+        long startTime = System.nanoTime();
         try {
             exchange.sendRequest(http);
             waitForAnswer(exchange, exchange.completion, deadline);
         } finally {
-            exchange.cancelRequest();
+            abandonRequest(exchange, startTime + GRACE_PERIOD_NS - System.nanoTime());
         }
         return Row.MAPPER.readTree(exchange.getResponseBody());
     }
@@ -88,6 +96,18 @@ final class Node {
     /** Returns whether the node can read the present state of the cluster. One that is cut off cannot. */
     CompletableFuture<Boolean> probeCluster() {
         return sendProbe("accounts?limit=1", Exchange.SILENCE_TIMEOUT_NS).thenApply(code -> code == 200);
+    }
+
+    /** Cancels the request after {@code graceNs}, unless it has ended by then. */
+    private void abandonRequest(Exchange exchange, long graceNs) {
+        if (exchange.completion.isDone() || graceNs <= 0 || !gracePermits.tryAcquire()) {
+            exchange.cancelRequest();
+            return;
+        }
+        exchange.completion.copy().orTimeout(graceNs, TimeUnit.NANOSECONDS).whenComplete((end, error) -> {
+            exchange.cancelRequest();
+            gracePermits.release();
+        });
     }
 
     /** All requests that wait for the node share one probe. */

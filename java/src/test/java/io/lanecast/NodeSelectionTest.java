@@ -5,6 +5,8 @@ import static io.lanecast.MockNode.sendAnswer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -14,6 +16,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
@@ -155,6 +158,26 @@ class NodeSelectionTest {
         } finally {
             release.release(threadCount);
         }
+    }
+
+    @Test
+    void requestThatMissesAShortTimeoutKeepsItsConnection() throws Exception {
+        first.addEndpoint("slow", exchange -> {
+            Thread.sleep(100);
+            sendAnswer(exchange, 200, "{}");
+        });
+        var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(clientTls).build();
+        var node = new Node(http, first.address);
+        LocalCluster.waitUntil("an abandoned request completes", () -> {
+            var exchange = new Exchange(node, "slow", null);
+            try {
+                node.fetchJson(exchange, System.nanoTime());
+                return false;
+            } catch (IOException timeout) {
+                return exchange.completion.handle((end, error) -> error == null)
+                        .completeOnTimeout(false, 3, TimeUnit.SECONDS).get();
+            }
+        });
     }
 
     @Test
