@@ -23,6 +23,21 @@ Only the last of each group was built.
 
 Unlimited progress would keep clients on a replica that is slow but not stopped. So progress is at least 8 MiB or one finished query in 2 s, and that of other queries counts for only 6 s.
 
+## Results
+
+A local cluster of 6 nodes and its clients on 3 shared CPUs, built with `opt-level = 1`, at a load average of 190 to 260 on 32 CPUs. 150 banks have 256 accounts each, and 6 million transfers in all. The client is that of 0.4.0, and all
+outputs were equal. The figures are the replicas' CPU seconds, from three alternating runs; the last two rows are from one.
+
+| Statements | Before | After |
+|---|---|---|
+| One account, 20 times | 0.71, 0.69, 0.56 | 0.68, 0.69, 0.58 |
+| 3 banks, one at a time | 2.7, 2.3, 2.2 | 2.7, 3.2, 2.2 |
+| 20 banks, ten at a time | 16.3, 15.2, 13.1 | 16.7, 16.9, 14.2 |
+| 150 banks, ten at a time | | 104, in 53 s |
+| 150 banks at once | All fail | 207, in 98 s; none fails |
+
+So short turns double the work when 150 banks wait. Smaller batches share fewer blocks, and each searches the open segment again; the two parts were not measured separately.
+
 ## Limits
 
 - Beyond 4,096 segments, the accounts of a batch no longer share their reads. Removing that limit needs a client that reads windows of positions and buffers them.

@@ -153,7 +153,8 @@ impl Benchmark {
         let account_count = self.expected_balances.len() as u64;
         let zipf = Zipf::new(account_count as f64, 1.0)?;
         let (mut posts, mut results) = (VecDeque::new(), Vec::new());
-        let (mut duration, mut operation_count, mut hold) = (Duration::ZERO, 0, HoldId((open_count as u64) << 32));
+        let (mut duration, mut operation_count, mut hold) =
+            (Duration::ZERO, 0, HoldId((open_count as u64) << 32));
         for _ in 0..ROUND_COUNT {
             let is_steady = posts.len() >= open_count;
             let batches = [(); ROUND_BATCH_COUNT].map(|()| {

@@ -107,9 +107,13 @@ fn skipped_entries_of_a_busy_account_count_toward_the_limit() {
 #[test]
 fn search_for_a_dormant_account_skips_the_block_of_a_busy_one() {
     let mut ledger = TestLedger::open(200_000);
+    // With this many accounts, the later segments are deltas.
+    let (first, count, owner) = (AccountId(0), OPEN_COUNT_MAX, ClientId::OPERATOR);
+    ledger.post_operation(Operation::OpenAccounts { first, count, owner, overdraft_limit: 0 });
     (0..2).for_each(|_| ledger.post_payrolls());
     ledger.replica.take_snapshot();
-    let delta_path = ledger.replica.list_files().pop().unwrap();
+    let delta_path = ledger.replica.list_files().remove(1);
+    assert_eq!(delta_path.extension().unwrap(), "delta");
     ledger.replica.disk.modify_file(&delta_path, |bytes| bytes[100] ^= 1).unwrap();
     let pages = ledger.read_pages(vec![get_account(1)], Position(0)..ledger.end);
     assert_eq!((pages[0].end, pages[0].entries.len()), (ledger.end, 1));
@@ -152,10 +156,15 @@ fn waiting_queries_are_all_answered_for_their_own_position() {
         .map(|until| StatementQuery { until, ..StatementQuery::new(AccountId(12)) });
     let pages = queries.map(|query| replica.read_page(1, &query).unwrap());
     let end = Order::get_position(batch_count);
+    // These occupy the client's slots while the indexer advances.
+    let large_query = build_query(vec![AccountId(12); 4096], Position(0)..end).encode();
+    let _large_answers =
+        [(); 4].map(|()| replica.ledger.defer_query(ClientId(1), end, &large_query));
     let answers: [_; 60] = std::array::from_fn(|index| {
         replica.ledger.defer_query(ClientId(1), end, &queries[index % 2].encode())
     });
     replica.apply_until(&order, BATCH_COUNT);
+    replica.take_snapshot();
     for (answer, expected) in answers.into_iter().zip(pages.iter().cycle()) {
         let response = answer.unwrap().recv().unwrap().unwrap();
         assert_eq!(&StatementPage::decode(&response).unwrap(), expected);
