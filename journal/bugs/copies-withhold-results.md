@@ -13,6 +13,7 @@
   - Each replica pins its newest confirmed snapshot. A restored snapshot with two votes counts as confirmed at once.
   - A copy probes the lanes for the log after the newest confirmed snapshot, its own or a peer's, and watches the archive. It then returns to its own confirmed snapshot.
     This also releases the copies that version 0.4.0 has made.
+  - `node remove` no longer counts a replica that differs from the running, removed one as having its state. It still accepts a state that nothing confirms, since that is the remedy for lost replicas.
   - Readiness names a copy as such. It said "fetching a snapshot".
 - **Options that were rejected.**
   - Never to become a copy. With `"discard"`, the copy may be the only second holder of the state, and in a cluster of two it serves at once.

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use lanecast_client_core::compute_dial_stagger;
-use lanecast_protocol::{ClusterConfig, Endpoint, NodeId, Role};
+use lanecast_protocol::{ClusterConfig, Endpoint, Epoch, NodeId, Role};
 use lanecast_transport::{ConnectError, Connector};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -35,6 +36,9 @@ struct DialRound {
 pub(crate) struct NodeDialer {
     pub config: Arc<ClusterConfig>,
     pub connector: Connector,
+    /// The highest epoch that a node has stated to any link of one reader. After a restore, a cluster file
+    /// that lacks it leads to restored gateways and to earlier replicas alike.
+    pub known_epoch: Arc<AtomicU64>,
     /// The nodes and their round trips, in order of preference.
     nodes: Vec<(Endpoint, Duration)>,
     /// The nodes that `select_nodes` has left out.
@@ -57,6 +61,7 @@ impl NodeDialer {
         NodeDialer {
             config,
             connector,
+            known_epoch: Arc::default(),
             rejections: RejectionTracker::new(nodes.len()),
             nodes,
             unselected_nodes: Vec::new(),
@@ -73,8 +78,19 @@ impl NodeDialer {
             self.nodes.iter().partition(|(endpoint, _)| is_selected(endpoint.node));
         NodeDialer {
             unselected_nodes,
+            known_epoch: self.known_epoch.clone(),
             ..NodeDialer::new(self.config.clone(), self.connector.clone(), nodes)
         }
+    }
+
+    /// Returns whether a node has stated a later epoch than a session's. One without any has the cluster file's.
+    pub fn has_ended_epoch(&self, epoch: Option<Epoch>) -> bool {
+        let epoch = epoch.map_or(self.config.get_epoch(), |epoch| epoch.0);
+        epoch < self.known_epoch.load(Ordering::Relaxed)
+    }
+
+    pub fn record_epoch(&self, epoch: Epoch) {
+        self.known_epoch.fetch_max(epoch.0, Ordering::Relaxed);
     }
 
     /// Ranks apply-only replicas before full ones, each by distance, and rotates those of equal rank by
@@ -219,16 +235,18 @@ impl NodeDialer {
 
     /// Dials the best node that this round has not dialed. Returns whether there was one.
     fn start_dial(&mut self, excluded_nodes: &BTreeSet<NodeId>) -> bool {
+        let is_file_outdated = self.has_ended_epoch(None);
         let DialRound { dials, dialed_nodes, stagger, .. } = &mut self.round;
         let is_due = |node| !excluded_nodes.contains(&node) && !dialed_nodes.contains(&node);
         let candidate = self.nodes.iter().find(|(endpoint, _)| is_due(endpoint.node));
         let Some(&(endpoint, round_trip)) = candidate else { return false };
         let connector = self.connector.clone();
+        // A lookup's answer does not name its epoch, so its session must.
+        let needs_epoch = endpoint.role == Role::Gateway || is_file_outdated;
         let dial = async move {
-            match endpoint.role {
-                // A lookup's answer does not name its epoch, so its session must.
-                Role::Gateway => Ok(Connection::open_for_pipeline(connector, endpoint).await?.0),
-                _ => Connection::open_with_receipts(connector, endpoint).await,
+            match needs_epoch {
+                true => Ok(Connection::open_for_pipeline(connector, endpoint).await?.0),
+                false => Connection::open_with_receipts(connector, endpoint).await,
             }
         };
         dials.spawn(async move { (endpoint, dial.await) });

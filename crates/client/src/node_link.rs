@@ -62,7 +62,7 @@ pub(crate) struct NodeLink {
     /// The state machine that each connection selects, if not the default one.
     state_machine: Option<String>,
     connection: Option<(Endpoint, Connection)>,
-    /// The highest epoch of any gateway so far. A gateway with a lower one is not asked.
+    /// The epoch of the latest connection that has stated one. A node with a lower one is not asked.
     epoch: Option<Epoch>,
     /// Whether an exchange was cancelled, so that its answer may still arrive on `connection`.
     has_unanswered_request: bool,
@@ -97,6 +97,11 @@ impl NodeLink {
             silence_count: 0,
             misses: HistoryMisses::default(),
         }
+    }
+
+    /// Makes this link leave the nodes of an epoch that `other` has seen end, and the reverse.
+    pub fn share_epoch(&mut self, other: &NodeLink) {
+        self.dialer.known_epoch = other.dialer.known_epoch.clone();
     }
 
     /// Returns a link with the same preferences and no connection.
@@ -283,12 +288,15 @@ impl NodeLink {
             _ => (self.deadline / 2).clamp(QUERY_SILENCE_TIMEOUT_MIN, SILENCE_TIMEOUT_MAX),
         };
         loop {
+            self.connection
+                .take_if(|(_, connection)| self.dialer.has_ended_epoch(connection.epoch));
             let (endpoint, connection) = match &mut self.connection {
                 Some(connection) => connection,
                 None => {
                     let (endpoint, mut connection) = Box::pin(self.connect_node(request)).await?;
-                    if let Some(epoch) = connection.epoch.filter(|&epoch| Some(epoch) < self.epoch)
-                    {
+                    if self.dialer.has_ended_epoch(connection.epoch) {
+                        let epoch =
+                            connection.epoch.unwrap_or(Epoch(self.dialer.config.get_epoch()));
                         self.dialer
                             .record_failure(endpoint, &format!("its epoch={epoch} has ended"));
                         self.dialer.demote_node(endpoint.node);
@@ -296,6 +304,7 @@ impl NodeLink {
                         continue;
                     }
                     self.epoch = connection.epoch;
+                    self.epoch.into_iter().for_each(|epoch| self.dialer.record_epoch(epoch));
                     if let Some(name) = self.state_machine.clone() {
                         connection.queue_request(Request::SelectStateMachine { name });
                     }

@@ -51,8 +51,9 @@ impl Reader {
         options.validate(&config).map_err(ClientError::Setup)?;
         let (identity, connector) =
             (credentials.get_identity(), build_connector(&config, credentials)?);
-        let [replica_link, gateway_link] = [Role::Replica, Role::Gateway]
+        let [mut replica_link, gateway_link] = [Role::Replica, Role::Gateway]
             .map(|role| NodeLink::new(config.clone(), connector.clone(), role, identity, &options));
+        replica_link.share_epoch(&gateway_link);
         if replica_link.count_nodes() == 0 {
             return Err(ClientError::Setup("no node has the role replica".to_owned()));
         }

@@ -216,3 +216,25 @@ async fn lookup_asks_no_gateway_of_an_earlier_epoch() {
         [0, 1].map(|rank| start_lookup_gateway(&cluster, rank, Some(DISCARDED_STATUS)));
     assert_eq!(reader.look_up_ids(None, &[b"a"]).await.unwrap(), [NOT_SEEN]);
 }
+
+#[tokio::test]
+async fn reader_with_an_old_file_leaves_an_earlier_replica_once_a_restored_gateway_has_answered() {
+    let mut cluster = MockCluster::new(0);
+    let (credentials, options) = (load_operator(&cluster), ClientOptions::default());
+    let mut reader = Reader::new(cluster.config.clone(), &credentials, options).unwrap();
+    let start_replica = |cluster: &MockCluster, rank, response: &'static [u8]| {
+        cluster.start_node(Role::Replica, rank, move |_, request| match request {
+            Request::EpochQuery { .. } => {
+                vec![Response::Query { position: Position(12), response: response.to_vec() }]
+            }
+            _ => Vec::new(),
+        })
+    };
+    let _earlier_replica = start_replica(&cluster, 0, b"discarded");
+    assert_eq!(reader.query(Position(0), b"").await.unwrap().response, b"discarded");
+    cluster.add_restore();
+    let _replica = start_replica(&cluster, 1, b"restored");
+    let _gateway = cluster.start_node(Role::Gateway, 0, |_, _| vec![Response::Head(Position(2))]);
+    let head = reader.fetch_head_position().await.unwrap();
+    assert_eq!(reader.query(head, b"").await.unwrap().response, b"restored");
+}

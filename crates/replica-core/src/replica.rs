@@ -106,6 +106,8 @@ pub struct Replica<S> {
     aggregators: SummarySubscription,
     /// The end of the latest summary.
     head: Option<OrderPoint>,
+    /// When `head` last reached a later round.
+    head_time: Timestamp,
     /// The end of the order when this replica started. It answers no query from an earlier state.
     catch_up_position: Option<Position>,
     /// Each lane's committed frontier before this start.
@@ -221,6 +223,7 @@ impl<S: StateMachine> Replica<S> {
             state,
             aggregators: SummarySubscription::new(&config, ranked_aggregators, now),
             head: None,
+            head_time: now,
             catch_up_position: None,
             restored_frontiers: vec![LogEnd::default(); config.lanes.len()],
             publisher: ResultPublisher::default(),

@@ -134,6 +134,9 @@ impl<S: StateMachine> Replica<S> {
 
     fn handle_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) {
         self.aggregators.record_summary(now, source, summary);
+        if self.head.is_none_or(|head| head.round < summary.end.round) {
+            self.head_time = now;
+        }
         self.head = self.head.max(Some(summary.end));
         // An aggregator that has not heard from every lane since its start reports an old end.
         if !summary.frontiers.contains(&EntryId::default()) {

@@ -17,6 +17,10 @@ const UNWRITTEN_BYTES_MAX: usize = 1 << 20;
 /// Each pass renews the pause.
 const THROTTLED_READ_PAUSE: Duration = Duration::from_millis(100);
 
+/// A restore requires that the earlier order has stopped, and a replica may not learn of it. After this time
+/// without a new round, it answers only the queries of the operator, who knows whether there was one.
+const ORDER_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
 pub(super) struct Session {
     pub client_id: ClientId,
     /// Whether the state machine that the client reads is the one that this replica runs.
@@ -270,6 +274,7 @@ impl<S: StateMachine> Replica<S> {
         outbox: &mut Outbox,
     ) {
         let position = self.state.get_position();
+        let is_stalled = self.head.is_some() && now >= self.head_time + ORDER_STALL_TIMEOUT;
         let is_caught_up = self.catch_up_position.is_some_and(|end| position >= end);
         let (state_machine, limiter) = (&self.state.state_machine, &mut self.query_limiter);
         let mut sessions =
@@ -285,7 +290,13 @@ impl<S: StateMachine> Replica<S> {
             let (name, suspension) =
                 (state_machine.get_name(), self.comparator.describe_suspension());
             let refusal = (client.describe_refusal(name, self.halt_reason.as_deref(), suspension))
-                .or_else(|| Some(format!("epoch={} has ended", ended_epoch?)));
+                .or_else(|| Some(format!("epoch={} has ended", ended_epoch?)))
+                .or_else(|| {
+                    (is_stalled && client.client_id != ClientId::OPERATOR).then(|| {
+                        "the replica sees no new rounds, so a restore may have replaced its order"
+                            .to_owned()
+                    })
+                });
             loop {
                 let context = QueryContext {
                     state_machine,

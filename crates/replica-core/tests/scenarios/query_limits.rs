@@ -4,7 +4,7 @@ use lanecast_protocol::*;
 
 use crate::cluster::{
     CPU_TIME, Cluster, DEFERRED_QUERY, DEFERRED_REPORTERS, LARGE_ANSWER_BYTES, LARGE_QUERY,
-    SLOW_QUERY,
+    ROUND_MS, SLOW_QUERY,
 };
 
 const MIB_ANSWER_COUNT: usize = (1 << 20) / LARGE_ANSWER_BYTES;
@@ -39,7 +39,10 @@ fn count_answers(cluster: &mut Cluster) -> usize {
 }
 
 fn count_answers_for(cluster: &mut Cluster, duration_ms: u64) -> usize {
-    let run_step = |_| {
+    let run_step = |time_ms: u64| {
+        if time_ms.is_multiple_of(ROUND_MS) {
+            cluster.complete_round();
+        }
         cluster.advance_time(1);
         count_answers(cluster)
     };

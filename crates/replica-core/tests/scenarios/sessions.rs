@@ -130,6 +130,25 @@ fn repeated_lookups_take_a_bounded_part_of_a_pass_and_only_the_last_ones_are_ans
 }
 
 #[test]
+fn only_the_operator_gets_answers_while_the_order_stands_still() {
+    let mut cluster = Cluster::new(3, 0);
+    let sessions =
+        [cluster.open_session(1, ClientId(1)), cluster.open_session(2, ClientId::OPERATOR)];
+    for (stall_ms, expected) in [(1900, [true, true]), (2100, [false, true]), (0, [true, true])] {
+        cluster.run_rounds(10);
+        cluster.advance_time(stall_ms);
+        let are_answered = sessions.map(|session| {
+            cluster.send_request(
+                session,
+                Request::Query { min_position: Position(0), request: vec![1] },
+            );
+            matches!(cluster.take_responses(session)[..], [Response::Query { .. }])
+        });
+        assert_eq!(are_answered, expected, "stall_ms={stall_ms}");
+    }
+}
+
+#[test]
 fn queries_wait_for_their_position_and_are_answered_in_order() {
     let mut cluster = Cluster::new(3, 0);
     cluster.run_rounds(10);

@@ -100,33 +100,26 @@ pub fn store_remaining_state(
     removed: &NodeConfig,
 ) -> Result<Round, Vec<String>> {
     let state_machine = &prober.config.settings.state_machine;
-    let round = match &prober.fetch_statuses(std::slice::from_ref(removed), &[Role::Replica])[..] {
+    let answers = prober.fetch_statuses(std::slice::from_ref(removed), &[Role::Replica]);
+    let (round, running_peer) = match &answers[..] {
         [Ok((_, RoleStatus::Replica(status)))] if status.state_machine != *state_machine => {
             return Ok(status.applied.round);
         }
-        [Ok((_, RoleStatus::Replica(status)))] => status.applied.round,
-        _ => Round(0),
+        [Ok((id, RoleStatus::Replica(status)))] => {
+            (status.applied.round, status.halt_reason.is_none().then_some(*id))
+        }
+        _ => (Round(0), None),
     };
     // A replica that has just started does not know yet whether it needs a snapshot.
     let round = round.max(Round(1));
-    let find_defect = |status: &ReplicaStatus| {
-        if status.state_machine != *state_machine {
-            Some(format!("runs state_machine={:?}", status.state_machine))
-        } else if let Some(reason) = &status.halt_reason {
-            Some(format!("has halted: {reason}"))
-        } else if status.snapshots.transfer.is_some() || status.applied.round < round {
-            Some("has not caught up".to_owned())
-        } else {
-            (status.snapshots.missing_result_block_count > 0).then(|| "lacks results".to_owned())
-        }
-    };
     let (mut complete_nodes, mut snapshot_round) = (Vec::new(), round);
     let mut blockers = poll_blockers(CATCH_UP_TIMEOUT, || {
         let mut blockers = Vec::new();
         for answer in prober.fetch_statuses(nodes, &[Role::Replica]) {
             if let Ok((id, RoleStatus::Replica(status))) = &answer {
                 let node = prober.config.find_node(*id).expect("the node was dialed");
-                if let Some(defect) = find_defect(status) {
+                if let Some(defect) = find_state_defect(status, state_machine, round, running_peer)
+                {
                     blockers.push(format!("{}: {defect}", node.name));
                 } else {
                     complete_nodes.push(node.clone());
@@ -149,6 +142,27 @@ pub fn store_remaining_state(
     Err(blockers)
 }
 
+/// Returns why the replica of `status` does not have the state of a removed one, which has reached `round`. That one is
+/// `running_peer` unless it has stopped or halted. Its removal would end a tie, and could leave the wrong state to serve.
+fn find_state_defect(
+    status: &ReplicaStatus,
+    state_machine: &str,
+    round: Round,
+    running_peer: Option<NodeId>,
+) -> Option<String> {
+    if status.state_machine != state_machine {
+        Some(format!("runs state_machine={:?}", status.state_machine))
+    } else if let Some(reason) = &status.halt_reason {
+        Some(format!("has halted: {reason}"))
+    } else if status.snapshots.transfer.is_some() || status.applied.round < round {
+        Some("has not caught up".to_owned())
+    } else if running_peer.is_some_and(|peer| status.differing_peers.contains(&peer)) {
+        Some("has other hashes; stop the removed replica first if it is the wrong one".to_owned())
+    } else {
+        (status.snapshots.missing_result_block_count > 0).then(|| "lacks results".to_owned())
+    }
+}
+
 /// Waits until the replica has read all its results and repaired the damaged ones, or makes no progress for
 /// [`VERIFICATION_TIMEOUT`].
 fn scrub_results(prober: &Prober, id: NodeId) -> Result<(), String> {
@@ -162,5 +176,18 @@ fn scrub_results(prober: &Prober, id: NodeId) -> Result<(), String> {
             count => return Err(format!("{}: lacks {count} blocks of results", node.name)),
         }
         std::thread::sleep(VERIFICATION_POLL_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replica_that_differs_from_a_running_one_does_not_have_its_state() {
+        let status = ReplicaStatus { differing_peers: vec![NodeId(5)], ..ReplicaStatus::default() };
+        let has_defect = [Some(NodeId(5)), Some(NodeId(6)), None]
+            .map(|peer| find_state_defect(&status, "", Round(0), peer).is_some());
+        assert_eq!(has_defect, [true, false, false]);
     }
 }
