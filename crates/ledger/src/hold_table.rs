@@ -7,8 +7,9 @@ use crate::record_map::{RecordMap, SHARD_COUNT, compute_shard_index};
 use crate::{AccountId, BANK_HOLD_COUNT_MAX, HOLD_COUNT_MAX, HoldId, Leg};
 
 pub(crate) const HOLD_WORD_COUNT: usize = 7;
-/// A search for expired holds ends with the shard that brings it to this many, or to this many read holds.
+/// A search returns at most this many expired holds.
 const EXPIRED_COUNT_MAX: usize = 1 << 13;
+/// It ends with the shard that brings it to this many read holds.
 const SCANNED_COUNT_MAX: usize = 1 << 17;
 
 #[derive(Clone, Copy, Debug)]
@@ -96,26 +97,58 @@ impl HoldTable {
         }
     }
 
-    /// Returns a limited number of the holds that have expired at `time_ms`. `seed` selects the first shard.
-    pub fn list_expired_holds(&mut self, time_ms: u64, seed: u64) -> Vec<Hold> {
+    /// Returns a limited number of the holds that have expired at `time_ms`, for which the payers take turns. `seed`
+    /// selects the first shard.
+    pub fn list_expired_holds(
+        &mut self,
+        time_ms: u64,
+        seed: u64,
+        find_payer: impl Fn(AccountId) -> ClientId,
+    ) -> Vec<Hold> {
+        // Each hold with the number of earlier ones of its payer.
         let (mut expired, mut scanned_count) = (Vec::new(), 0);
+        let mut expired_counts = HashMap::<ClientId, usize>::new();
         for offset in 0..self.expiry_bounds.len() {
             let index = (seed as usize % SHARD_COUNT + offset) % SHARD_COUNT;
             if self.expiry_bounds[index] > time_ms {
                 continue;
             }
-            if expired.len() >= EXPIRED_COUNT_MAX || scanned_count >= SCANNED_COUNT_MAX {
+            if scanned_count >= SCANNED_COUNT_MAX {
                 break;
             }
             let mut bound = u64::MAX;
             for hold in self.records.iter_shard(index).map(Hold::from_words) {
                 (bound, scanned_count) = (bound.min(hold.expiry_ms), scanned_count + 1);
-                expired.extend((hold.expiry_ms <= time_ms).then_some(hold));
+                if hold.expiry_ms <= time_ms {
+                    let count = expired_counts.entry(find_payer(hold.leg.debit)).or_default();
+                    expired.extend((*count < EXPIRED_COUNT_MAX).then_some((*count, hold)));
+                    *count += 1;
+                }
             }
             self.expiry_bounds[index] = bound;
         }
-        // A payer can choose IDs that fill one shard.
-        expired.truncate(2 * EXPIRED_COUNT_MAX);
-        expired
+        if expired.len() > EXPIRED_COUNT_MAX {
+            expired.select_nth_unstable_by_key(EXPIRED_COUNT_MAX, |&(turn, _)| turn);
+        }
+        expired.into_iter().take(EXPIRED_COUNT_MAX).map(|(_, hold)| hold).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn expired_holds_of_a_small_payer_do_not_wait_for_those_of_a_large_one() {
+        let mut table = HoldTable::default();
+        for (payer, hold_count) in [(1, 10 * EXPIRED_COUNT_MAX as u64), (2, 100)] {
+            let leg = Leg { debit: AccountId(payer.into()), credit: AccountId(9), amount: 1 };
+            for id in (0..hold_count).map(HoldId) {
+                table.insert_hold(ClientId(payer), Hold { id, leg, expiry_ms: 5, counter: None });
+            }
+        }
+        let holds = table.list_expired_holds(5, 0, |account| ClientId(account.0 as u32));
+        let small_count = holds.iter().filter(|hold| hold.leg.debit == AccountId(2)).count();
+        assert_eq!((holds.len(), small_count), (EXPIRED_COUNT_MAX, 100));
     }
 }

@@ -142,7 +142,10 @@ impl StateMachine for Ledger {
     }
 
     fn list_timer_payloads(&mut self, time: CommitTime, seed: u64) -> Vec<Vec<u8>> {
-        let holds = self.state.holds.list_expired_holds(time.to_unix_ms(), seed).into_iter();
+        let accounts = &self.state.accounts;
+        let find_payer = |id| accounts.find_account(id).expect("a hold's account exists").owner;
+        let holds =
+            self.state.holds.list_expired_holds(time.to_unix_ms(), seed, find_payer).into_iter();
         Vec::from_iter(holds.map(|hold| {
             let (Leg { debit, credit, .. }, mut payload) = (hold.leg, Vec::new());
             Operation::Expire { debit, credit, hold: hold.id }.encode(&[], &mut payload);

@@ -270,7 +270,7 @@ impl ReplicaExecutor {
         bus: &Bus,
     ) -> io::Result<()> {
         let outcomes = self.timer_worker.iter().flat_map(|worker| worker.outcomes.try_iter());
-        outcomes.for_each(|outcome| replica.handle_timer_outcome(now, outcome));
+        outcomes.for_each(|outcome| replica.handle_timer_outcome(outcome));
         let payloads = replica.poll_timers(now, read_unix_ms);
         if !payloads.is_empty() {
             let worker = self.timer_worker.take().map_or_else(TimerWorker::spawn, Ok)?;

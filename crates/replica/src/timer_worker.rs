@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
 use lanecast_client::{Client, ClientError, ClientOptions};
-use lanecast_protocol::{IdTime, Position, ResultCode};
+use lanecast_protocol::IdTime;
 use lanecast_replica_core::TimerOutcome;
 use lanecast_transport::{ClientCredentials, NodeView};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -75,13 +75,10 @@ async fn submit_payloads(
         let id = IdTime(read_unix_ms()).build_uuid(rand::random());
         submissions.push(client.submit(&id, payload).await?);
     }
-    let (mut end_position, mut success_count) = (Position(0), 0);
-    for submission in submissions {
-        let outcome = submission.wait_for_outcome().await;
-        let end = outcome.status.get_position().map_or(0, |position| position.0 + 1);
-        end_position = end_position.max(Position(end));
-        success_count += usize::from(outcome.result == Some(ResultCode::SUCCESS));
+    let mut positions = Vec::new();
+    for mut submission in submissions {
+        positions.extend(submission.wait_for_status().await.get_position());
     }
     *connection = Some((view, client));
-    Ok(TimerOutcome { end_position, is_mostly_successful: 2 * success_count >= payloads.len() })
+    Ok(TimerOutcome { positions })
 }

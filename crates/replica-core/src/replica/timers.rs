@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{CommitTime, Position, Role, Round, StateMachine, Timestamp};
+use lanecast_protocol::{CommitTime, Position, ResultCode, Role, Round, StateMachine, Timestamp};
 
 use super::Replica;
 
@@ -16,20 +16,20 @@ const RANK_DELAY: Duration = Duration::from_millis(500);
 const BACKOFF_MAX: Duration = Duration::from_secs(8);
 
 /// What became of the payloads of one [`Replica::poll_timers`].
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct TimerOutcome {
-    /// Above the position of each that has one.
-    pub end_position: Position,
-    pub is_mostly_successful: bool,
+    /// Those of the ordered ones. The replica reads their results itself, since gateways get none from a sole survivor.
+    pub positions: Vec<Position>,
 }
 
 #[derive(Default)]
 pub(super) struct TimerState {
     next_poll: Timestamp,
     backoff: Duration,
-    has_submission: bool,
-    /// The state must include the last submission before it is asked again.
-    submitted_end: Position,
+    /// The number of payloads in the last submission, until its results are known.
+    submitted_count: usize,
+    /// Its positions, ascending. The state must include them before it is asked again.
+    submitted_positions: Option<Vec<Position>>,
     /// The head at the last poll, and when a poll has last found it advanced.
     head: (Round, Timestamp),
     /// Since when the replica has been at the head of an advancing order.
@@ -40,31 +40,50 @@ impl<S: StateMachine> Replica<S> {
     /// Returns the payloads to submit, if any are due by the wall clock's `unix_ms`. After some, it returns
     /// none until `handle_timer_outcome`.
     pub fn poll_timers(&mut self, now: Timestamp, unix_ms: impl FnOnce() -> u64) -> Vec<Vec<u8>> {
-        if self.timers.has_submission || now < self.timers.next_poll || !self.is_primary {
+        self.finish_submission(now);
+        if self.timers.submitted_count > 0 || now < self.timers.next_poll || !self.is_primary {
             return Vec::new();
         }
         self.timers.next_poll = now + POLL_INTERVAL;
         let replicas = self.config.nodes.iter().filter(|node| node.roles.contains(&Role::Replica));
         let delay = RANK_DELAY * replicas.take_while(|node| node.id != self.node.id).count() as u32;
         // After a stall, all replicas would find the same transactions overdue.
-        let is_ready = self.update_current_since(now).is_some_and(|since| now >= since + delay)
-            && self.state.get_position() >= self.timers.submitted_end;
+        let is_ready = self.update_current_since(now).is_some_and(|since| now >= since + delay);
         let time = CommitTime::from_unix_ms(unix_ms().saturating_sub(delay.as_millis() as u64));
         let seed = now.0 ^ u64::from(self.node.id.0).wrapping_mul(0x9e37_79b9);
         let payloads = (time.filter(|_| is_ready))
             .map_or_else(Vec::new, |time| self.state.state_machine.list_timer_payloads(time, seed));
-        self.timers.has_submission = !payloads.is_empty();
+        self.timers.submitted_count = payloads.len();
         payloads
     }
 
-    pub fn handle_timer_outcome(&mut self, now: Timestamp, outcome: TimerOutcome) {
+    pub fn handle_timer_outcome(&mut self, mut outcome: TimerOutcome) {
+        outcome.positions.sort_unstable();
+        self.timers.submitted_positions = Some(outcome.positions);
+    }
+
+    /// Schedules the next poll once the state has the results of the last submission.
+    fn finish_submission(&mut self, now: Timestamp) {
+        let Some(positions) = &self.timers.submitted_positions else { return };
+        let end = self.state.get_position();
+        // A restore may have discarded the positions.
+        if positions.last() >= Some(&end) && self.update_current_since(now).is_some() {
+            return;
+        }
         let timers = &mut self.timers;
-        timers.backoff = match outcome.is_mostly_successful {
+        let mut positions = timers.submitted_positions.take().unwrap_or_default();
+        positions.retain(|&position| position < end);
+        let mut success_count = 0;
+        let count_success =
+            |(_, result, _)| success_count += usize::from(result == ResultCode::SUCCESS);
+        if let Err(error) = self.state.result_log.look_up_results(&positions, count_success) {
+            tracing::warn!(%error, "cannot read the results of timer transactions");
+        }
+        timers.backoff = match 2 * success_count >= timers.submitted_count {
             true => Duration::ZERO,
             false => (timers.backoff * 2).clamp(POLL_INTERVAL, BACKOFF_MAX),
         };
-        (timers.has_submission, timers.next_poll) = (false, now + timers.backoff);
-        timers.submitted_end = outcome.end_position;
+        (timers.submitted_count, timers.next_poll) = (0, now + timers.backoff);
     }
 
     fn update_current_since(&mut self, now: Timestamp) -> Option<Timestamp> {
@@ -81,8 +100,6 @@ impl<S: StateMachine> Replica<S> {
             && lag <= 2 * RANK_DELAY
             && now < timers.head.1 + 2 * RANK_DELAY;
         timers.current_since = is_current.then(|| timers.current_since.unwrap_or(now));
-        // A restore may have discarded the position of the last submission.
-        timers.submitted_end = if is_current { timers.submitted_end } else { Position(0) };
         timers.current_since
     }
 }

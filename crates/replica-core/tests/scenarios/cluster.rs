@@ -140,6 +140,10 @@ impl StateMachine for Counter {
         }
     }
 
+    fn list_timer_payloads(&mut self, _: CommitTime, _: u64) -> Vec<Vec<u8>> {
+        vec![vec![0xfe]]
+    }
+
     fn compute_digest(&self) -> StateDigest {
         let mut digest: StateDigest = blake3::hash(&self.count.to_le_bytes()).into();
         digest[0] ^= self.faults.lock().unwrap().digest_offset;

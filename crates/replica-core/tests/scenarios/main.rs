@@ -17,4 +17,5 @@ mod sessions;
 mod shard_tails;
 mod shared_history;
 mod source;
+mod timers;
 mod unconfirmed_state;
