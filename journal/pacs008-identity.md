@@ -26,7 +26,8 @@ A claim describes its transfer completely, so a later version can finish the cla
 A transfer with the same `TxId` and content in next month's message is a resend or the next rent. `ACSC` may lose a payment and `RJCT` may cause a second one, so it is `PDNG` with the earlier position.
 One changed attribute among `MsgId`, date and `UETR` counts as a resend, since each has an ordinary cause: a regenerated file, a date set at each send, a stamping gateway.
 
-A transfer that 0.4.0 paid under its `UETR` left its `TxId` nowhere. A resend without that `UETR` is recognized only once the original file has been submitted again, which is an upgrade step.
+A transfer that 0.4.0 paid under its `UETR` left its `TxId` nowhere. The order is the same whichever `TxId` it had, so no reader can tell its resend without that `UETR` from an equal payment with another `TxId`.
+Searching the history for an equal memo would hold back both, and read days of the bank's transactions in each command; that was not built. Submitting the original file once more records the missing references, and is an upgrade step.
 
 ## Dated IDs
 

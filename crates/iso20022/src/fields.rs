@@ -102,11 +102,15 @@ impl Fields {
 
     /// An empty element counts as absent.
     pub fn find_text(&self, path: &str) -> Option<&str> {
-        self.find_nested_text("", path)
+        self.find_matching_text(|known| known == path)
     }
 
     pub fn find_nested_text(&self, prefix: &str, suffix: &str) -> Option<&str> {
-        let field = self.texts.iter().find(|field| field.0.strip_prefix(prefix) == Some(suffix))?;
+        self.find_matching_text(|known| known.strip_prefix(prefix) == Some(suffix))
+    }
+
+    fn find_matching_text(&self, is_match: impl Fn(&str) -> bool) -> Option<&str> {
+        let field = self.texts.iter().find(|field| is_match(field.0))?;
         Some(field.1.as_str()).filter(|text| !text.is_empty())
     }
 
@@ -137,8 +141,8 @@ impl Fields {
     }
 
     fn add_content(&mut self, path: &str, text: &str) {
-        let is_excluded = ROUTING_PATHS.iter().any(|prefix| path.starts_with(prefix));
-        if is_excluded || text.is_empty() || path.contains("PstlAdr") {
+        let is_routing = || ROUTING_PATHS.iter().any(|prefix| path.starts_with(prefix));
+        if text.is_empty() || is_routing() || path.contains("PstlAdr") {
             return;
         }
         // The versions of the message name a BIC differently.

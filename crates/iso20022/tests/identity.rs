@@ -142,7 +142,7 @@ impl ModelOrder {
             let (version, expected) = step.rsplit_once(' ').unwrap();
             assert_eq!(self.run_step(version, has_dated_ids), expected, "{step} of {steps}");
         }
-        assert_eq!(self.list_payments().len(), payment_count, "{steps}");
+        assert_eq!(self.list_payments().len(), payment_count, "payment_count of {steps}");
     }
 }
 
@@ -235,6 +235,13 @@ fn a_transfer_that_the_previous_release_settled_stays_settled() {
         ModelOrder::default().check_steps(steps, false, payment_count);
     }
     ModelOrder::default().check_steps("old U1 ACSC, U1 D7 ACSC, U1 ACSC", true, 1);
+}
+
+/// Open bug: that release recorded no `TxId` beside a `UETR`, so this order equals that of `old T2 U1`.
+#[test]
+#[should_panic(expected = "payment_count")]
+fn a_resend_without_the_uetr_under_which_the_previous_release_paid_is_not_paid_again() {
+    ModelOrder::default().check_steps("old T1 U1 ACSC, T1 ACSC", false, 1);
 }
 
 #[test]
