@@ -39,7 +39,26 @@ to the periods in use. Searching the last seven days alone, as first proposed, m
 - The first version let a claim describe a payment only if it preceded that payment. A claim that a resend adds later then proved nothing, and a different payment with the same memo got `ACSC`. A failing case of the model test led to it.
   Claims now have a digest of the memo, so a later one counts if it fits the payment.
 - Two transfers of one file can continue one earlier payment through different references. Both were `ACSC` at one position, although the control sum counted both.
+- A model that attacked the first version found more. Against a payment without claims, an equal memo does not show equal banks or currencies. A bank's `BIC/NUMBER` row outranked its branch's own row. An expired ID counted as never seen,
+  a copy that ended before its first transfer was `RJCT`, and so was a regenerated resend with a new acceptance time. `cancel` missed the claims of an ID's other dates and spellings.
+- A `TxId` was first taken for good, which refused banks whose counter restarts beside new `UETR`s. Ignoring the holder is not enough: the new transfer's resend with another `UETR` would be paid twice.
+  It now claims its `TxId` together with its memo instead.
+- A cancelled ID whose reference is claimed later is refused by `lookup`. Ignoring that claim was tried and undone: a settled transfer can gain the reference, and would then read as `cancelled`.
 
 ## Cost
 
 A transfer takes one claim per reference, of about 200 bytes, and one lookup for each reference that is not its ID. A dated `UETR` takes up to 14 more lookups, and one per other period in use.
+
+`submit` before and after, alternately, three runs each, in seconds. Release builds, the later one without link-time optimization. The command and a six-node cluster shared 3 cores of a machine that was otherwise overloaded.
+
+| Transfers | References | Run | Before | After |
+|--:|---|---|---|---|
+| 1 | `TxId` | First | 0.09 to 0.13 | 0.14 to 0.16 |
+| 1 | All three | First | 0.11 to 0.12 | 0.23 to 0.25 |
+| 200,000 | `TxId` | `--check` | 1.2 to 1.7 | 1.7 to 2.2 |
+| 200,000 | `TxId` | First | 1.9 to 2.8 | 3.9 to 4.4 |
+| 200,000 | All three | First | 1.8 to 2.6 | 9.9 to 12.0 |
+| 200,000 | All three | Repeated at once | 1.9 to 2.6 | 11.6 to 22.3; up to 59 in an earlier series |
+
+Peak memory for 200,000 transfers rose from at most 202 MiB to 272 MiB. The repeated run probably suffers because gateways charge more for an ID that is over 6 s old, which the shorter run before never reached; that was not confirmed.
+The first version of the parser took 5 s for `--check`, over half of it in comparisons with an empty prefix.

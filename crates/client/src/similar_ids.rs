@@ -3,7 +3,7 @@
 //! An unused ID is either that of a payment that never arrived, or a wrong one. Only a posted similar ID
 //! tells them apart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::{Duration, Instant};
 
@@ -246,18 +246,26 @@ impl Reader {
                 && let Some(index) = indexes.next()
             {
                 let id = ids[index].as_ref();
+                let mut similar_ids = Vec::new();
                 if matches!(checked.statuses[index], IdStatus::NotSeen { .. }) {
                     start_time.get_or_insert_with(Instant::now);
-                    let similar_ids = search.list_ids(index, id, today).into_iter();
-                    candidates.extend(similar_ids.map(|id| Candidate {
-                        index,
-                        id,
-                        is_claim: false,
-                    }));
+                    similar_ids = search.list_ids(index, id, today);
                 }
-                if search.includes_claims {
-                    candidates.push(Candidate { index, id: build_claim_id(id), is_claim: true });
-                }
+                let references = similar_ids.iter().map(Vec::as_slice).chain([id]);
+                let claim_ids = BTreeSet::from_iter(
+                    references.filter(|_| search.includes_claims).map(build_claim_id),
+                );
+                // The last match is reported, and a posted ID says more than its claim.
+                candidates.extend(claim_ids.into_iter().map(|id| Candidate {
+                    index,
+                    id,
+                    is_claim: true,
+                }));
+                candidates.extend(similar_ids.into_iter().map(|id| Candidate {
+                    index,
+                    id,
+                    is_claim: false,
+                }));
             }
             let has_answers = self.check_candidates(None, candidates, checked).await?;
             let is_late = start_time

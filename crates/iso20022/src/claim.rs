@@ -1,10 +1,12 @@
 //! A claim reserves one reference of a transfer, and describes that transfer. This file also decides whether two
 //! transfers that share a reference are one payment.
 
+use encoding_rs::Encoding;
 use lanecast_ledger::{BusinessDate, Operation, build_claim_id};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
+use crate::account_map::{is_iban, normalize_identifier};
 use crate::fields::Digest;
 use crate::transfer::{Payment, scope_id};
 use crate::xml_output::is_uetr;
@@ -16,6 +18,8 @@ pub(crate) enum ReferenceKind {
     Uetr,
     /// The `TxId`, or the `InstrId` if that is the only reference.
     LocalId,
+    /// The `TxId` and the memo together. It replaces a `TxId` that an unrelated transfer holds.
+    ReusedId,
     /// `MsgId`, `InstrId` and the content together.
     Instruction,
 }
@@ -53,7 +57,7 @@ impl Claim {
         Some(Claim {
             paid_as: transfer.references.find_id()?.to_owned(),
             message_id: message.id.clone()?,
-            tx_id: transfer.references.transaction_id.as_deref().map(String::from),
+            tx_id: transfer.references.find_tx_id().map(String::from),
             settlement_date: payment.settlement_date,
             content: payment.content_digest,
             memo: payment.memo_digest,
@@ -87,7 +91,10 @@ impl Claim {
             ReferenceKind::Uetr => self.find_uetr()?.to_owned(),
             ReferenceKind::LocalId if self.find_uetr().is_some() => self.tx_id.clone()?,
             ReferenceKind::LocalId => self.paid_as.clone(),
-            // It is longer than any reference.
+            // These are longer than any reference.
+            ReferenceKind::ReusedId => {
+                format!("reused-{}-{}", hex::encode(self.memo), self.tx_id.as_ref()?)
+            }
             ReferenceKind::Instruction => format!("instruction-{}", self.instruction.as_ref()?),
         };
         Some(build_claim_id(&self.scope_id(&text, has_dated_ids)))
@@ -101,6 +108,13 @@ impl Claim {
             return None;
         }
         let is_same_message = self.message_id == holder.message_id;
+        // A `TxId` is unique only for a period, so a bank may use it again beside a new `UETR`.
+        let is_unrelated = !is_same_message
+            && self.memo != holder.memo
+            && self.settlement_date != holder.settlement_date;
+        if kind == ReferenceKind::LocalId && has_tx_ids && is_unrelated {
+            return None;
+        }
         let has_other_uetr =
             self.find_uetr().zip(holder.find_uetr()).is_some_and(|(own, other)| own != other);
         let differences =
@@ -112,7 +126,10 @@ impl Claim {
             (true, has_same_uetr) if has_same_uetr || is_resend => Relation::Same,
             (true, _) => Relation::Ambiguous,
             (false, has_same_uetr)
-                if self.memo == holder.memo && (has_same_uetr || is_same_message) =>
+                if self.memo == holder.memo
+                    && (has_same_uetr
+                        || is_same_message
+                        || (has_tx_ids && self.settlement_date == holder.settlement_date)) =>
             {
                 Relation::Ambiguous
             }
@@ -126,13 +143,17 @@ pub(crate) struct PayloadDifference {
     pub has_other_date: bool,
     /// It differs in characters outside ASCII, as after a wrong decoding.
     pub has_other_characters: bool,
-    /// It has another account for a party that its memo identifies only by name.
+    /// It has other accounts for both parties, as in another currency, or for a party without an IBAN.
     pub has_other_bank: bool,
 }
 
 impl Payment {
     /// Returns `None` if `payload` is not a transfer with this amount and, but for the difference, this memo.
-    pub fn compare_with_payload(&self, payload: &[u8]) -> Option<PayloadDifference> {
+    pub fn compare_with_payload(
+        &self,
+        payload: &[u8],
+        named_encoding: Option<&'static Encoding>,
+    ) -> Option<PayloadDifference> {
         let Ok((Operation::Transfer { debit, credit, amount }, memo)) = Operation::decode(payload)
         else {
             return None;
@@ -140,19 +161,32 @@ impl Payment {
         let mut own: Map<String, Value> = serde_json::from_slice(&self.memo).ok()?;
         let mut other: Map<String, Value> = serde_json::from_slice(memo).ok()?;
         let has_other_date = own.remove("settlement_date") != other.remove("settlement_date");
-        let has_other_bank =
-            [(self.debit, debit, "debtor_account"), (self.credit, credit, "creditor_account")]
-                .into_iter()
-                .any(|(mapped, paid, name)| {
-                    mapped.is_some_and(|account| account != paid) && !own.contains_key(name)
-                });
-        let has_other_characters = own != other;
-        let [own, other] = [own, other]
-            .map(|memo| Value::from(memo).to_string().replace(|c: char| !c.is_ascii(), ""));
+        let has_iban = |name| {
+            own.get(name)
+                .and_then(Value::as_str)
+                .is_some_and(|text| is_iban(&normalize_identifier(text)))
+        };
+        let [has_other_debit, has_other_credit] = [(self.debit, debit), (self.credit, credit)]
+            .map(|(mapped, paid)| mapped.is_some_and(|account| account != paid));
+        let has_other_bank = (has_other_debit && (has_other_credit || !has_iban("debtor_account")))
+            || (has_other_credit && !has_iban("creditor_account"));
+        let [own, other] = [own, other].map(|memo| Value::from(memo).to_string());
+        let has_other_characters =
+            own != other && decode_again(&own, named_encoding).as_ref() != Some(&other);
+        let [own, other] = [own, other].map(|memo| memo.replace(|c: char| !c.is_ascii(), ""));
         (amount == self.amount && own == other).then_some(PayloadDifference {
             has_other_date,
             has_other_characters,
             has_other_bank,
         })
     }
+}
+
+/// Returns what release 0.4.0 read for `text` of a UTF-8 message, if `--encoding` has changed it.
+pub(crate) fn decode_again(
+    text: &str,
+    named_encoding: Option<&'static Encoding>,
+) -> Option<String> {
+    let decoded = named_encoding?.decode_without_bom_handling(text.as_bytes()).0;
+    (decoded != text).then(|| decoded.into_owned())
 }

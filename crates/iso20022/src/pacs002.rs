@@ -123,11 +123,12 @@ pub fn write_rejection_report(
     let outcomes = earlier_outcomes.unwrap_or_default();
     let statuses = (outcomes.iter())
         .map(|outcome| outcome.as_ref().map_or("RJCT", TransferOutcome::get_status_code));
-    let group_status = match get_group_status(statuses) {
-        // The transfers that were not read may be settled too.
-        "ACSC" | "PART" if !message.is_complete => "PDNG",
-        status => status,
-    };
+    // The transfers that were not read may be settled, unless the order has none of those that were.
+    let is_in_doubt = earlier_outcomes.is_some()
+        && !message.is_complete
+        && message.id.is_some()
+        && (message.transfers.is_empty() || outcomes.iter().any(Option::is_some));
+    let group_status = if is_in_doubt { "PDNG" } else { get_group_status(statuses) };
     let text = match earlier_outcomes {
         Some(_) => format!("nothing was submitted: {cause}"),
         None => format!("--check has not looked up earlier submissions: {cause}"),

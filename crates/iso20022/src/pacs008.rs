@@ -45,6 +45,8 @@ pub struct Message {
     pub(crate) error: Option<(&'static str, FileError)>,
     pub(crate) today: BusinessDate,
     pub has_dated_ids: bool,
+    /// That of `--encoding`, which release 0.4.0 applied whatever the message declared.
+    pub(crate) named_encoding: Option<&'static Encoding>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -94,6 +96,7 @@ impl Message {
                 error,
                 today,
                 has_dated_ids,
+                named_encoding: encoding,
             },
             namespace: None,
             copy_line_number: None,

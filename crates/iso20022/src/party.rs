@@ -27,7 +27,11 @@ fn list_forms(scheme: Option<&str>, value: &str) -> Vec<Identifier> {
 }
 
 /// Returns the identifiers of `party`, from the most specific one.
-fn list_identifiers(fields: &Fields, party: &str) -> Result<Vec<Identifier>, String> {
+fn list_identifiers(
+    fields: &Fields,
+    party: &str,
+    is_mapped: impl Fn(&str) -> bool,
+) -> Result<Vec<Identifier>, String> {
     let find_text = |suffixes: &[&str]| {
         suffixes.iter().find_map(|suffix| fields.find_nested_text(party, suffix))
     };
@@ -46,7 +50,10 @@ fn list_identifiers(fields: &Fields, party: &str) -> Result<Vec<Identifier>, Str
         agents.extend(list_forms(system, member_id));
     }
     // A bank's row covers each of its branches that has none.
-    let bank_bic = bic.as_deref().filter(|bic| bic.len() == 11).and_then(|bic| bic.get(..8));
+    let bank_bic = bic
+        .as_deref()
+        .filter(|bic| bic.len() == 11 && !is_mapped(bic))
+        .and_then(|bic| bic.get(..8));
     agents.extend(bank_bic.map(build_identifier));
 
     let mut identifiers = Vec::from_iter(iban.map(build_identifier));
@@ -76,7 +83,8 @@ pub(crate) fn resolve_party(
     currency: Currency,
     map: &AccountMap,
 ) -> Result<AccountId, String> {
-    let identifiers = list_identifiers(fields, party)?;
+    let identifiers =
+        list_identifiers(fields, party, |text| map.find_account(text, currency).is_some())?;
     for Identifier { text, complete_text } in &identifiers {
         match (map.find_account(text, currency), complete_text) {
             (None, _) => {}

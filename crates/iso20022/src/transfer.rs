@@ -29,11 +29,14 @@ impl References {
         self.uetr.as_deref().or(self.find_local_id())
     }
 
+    /// Returns the `TxId`, unless it is a placeholder beside a `UETR`.
+    pub(crate) fn find_tx_id(&self) -> Option<&str> {
+        self.transaction_id.as_deref().filter(|&text| text != "NOTPROVIDED" || self.uetr.is_none())
+    }
+
     /// Returns the `TxId`, or the `InstrId` if that is the only reference.
     pub(crate) fn find_local_id(&self) -> Option<&str> {
-        self.transaction_id
-            .as_deref()
-            .or(self.instruction_id.as_deref().filter(|_| self.uetr.is_none()))
+        self.find_tx_id().or(self.instruction_id.as_deref().filter(|_| self.uetr.is_none()))
     }
 }
 
@@ -166,7 +169,7 @@ impl TransferContext<'_> {
             .find_map(|part| part.find_text("IntrBkSttlmDt"));
         let settlement_date = date_text.map(|text| self.parse_date(text, errors)).transpose()?;
         if self.has_dated_ids && settlement_date.is_none() {
-            return Err("IntrBkSttlmDt is missing, and --dated-ids needs it".into());
+            errors.push("IntrBkSttlmDt is missing, and --dated-ids needs it".into());
         }
         let mut time_paths = ["SttlmTmReq/FrTm", "SttlmTmReq/RjctTm"].into_iter();
         if let Some(path) = time_paths.find(|path| fields.find_text(path).is_some()) {

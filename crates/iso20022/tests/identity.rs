@@ -206,13 +206,15 @@ fn another_payment_is_paid_or_refused_but_never_shares_a_settlement() {
     for (steps, payment_count) in [
         ("I1 ACSC, I1 M2 S2 RJCT", 1),
         ("I1 ACSC, I1 M2 PDNG", 1),
-        ("T1 ACSC, T1 M2 S2 RJCT, T1 M2 B1 RJCT, T1 A2 RJCT, T1 U1 A2 RJCT", 1),
+        ("T1 ACSC, T1 M2 S2 PDNG, T1 M2 B1 PDNG, T1 M2 D1 S2 RJCT, T1 A2 RJCT, T1 U1 A2 RJCT", 1),
         ("T1 U1 ACSC, U1 A2 RJCT, U1 S2 PDNG", 1),
         ("U1 ACSC, T1 U1 ACSC, T1 M2 S2 PDNG", 1),
         ("old T1 ACSC, T1 ACSC, T1 M2 S2 PDNG", 1),
         ("T1 ACSC, T1 M2 D30 PDNG", 1),
         ("T1 U1 ACSC, T1 U2 M2 PDNG", 1),
         ("I1 T1 ACSC, I1 T2 ACSC", 2),
+        ("T1 U1 ACSC, T1 U2 M2 D9 A2 ACSC, T1 U3 M2 D9 A2 ACSC, T1 M2 D9 A2 ACSC", 2),
+        ("T1 ACSC, T1 U2 M2 D9 A2 ACSC, T1 M2 D9 A2 ACSC, T1 M3 D9 A3 RJCT", 2),
         ("I1 U1 ACSC, I1 U2 M2 ACSC, U3 ACSC", 3),
     ] {
         ModelOrder::default().check_steps(steps, false, payment_count);
@@ -226,7 +228,9 @@ fn a_transfer_that_the_previous_release_settled_stays_settled() {
         ("old T1 ACSC, T1 ACSC, T1 U1 ACSC, U1 ACSC", 1),
         ("old T1 ACSC, T1 U1 ACSC, T1 ACSC", 1),
         ("old T1 U1 ACSC, T1 U1 ACSC, T1 ACSC, T1 U2 ACSC", 1),
-        ("old U1 ACSC, U1 C21 D1 ACSC", 1),
+        ("old U1 ACSC, U1 D1 ACSC, U1 B1 PDNG", 1),
+        ("old T1 ACSC, T1 M2 D30 PDNG, T1 ACSC", 1),
+        ("old I1 ACSC, I1 U1 D1 PDNG", 1),
         ("old T1 ACSC, T1 A2 RJCT, T1 ACSC, T1 U1 ACSC, T1 B1 PDNG", 1),
         ("old I1 ACSC, I1 U1 PDNG, I1 U2 A2 ACSC", 2),
         ("old T1 U1 ACSC, old T1 U2 A2 ACSC, T1 U1 ACSC, T1 U2 A2 ACSC", 2),
@@ -242,6 +246,23 @@ fn a_transfer_that_the_previous_release_settled_stays_settled() {
 #[should_panic(expected = "payment_count")]
 fn a_resend_without_the_uetr_under_which_the_previous_release_paid_is_not_paid_again() {
     ModelOrder::default().check_steps("old T1 U1 ACSC, T1 ACSC", false, 1);
+}
+
+/// Open bug: beside a `UETR`, an `InstrId` is a reference only together with `MsgId`.
+#[test]
+#[should_panic(expected = "I1 M2 PDNG")]
+fn a_resend_that_keeps_only_its_instruction_id_is_not_paid_again() {
+    ModelOrder::default().check_steps("I1 U1 ACSC, I1 M2 PDNG", false, 1);
+}
+
+/// Open bug: an `InstrId` beside a `UETR` has no claim of its own, which a cancellation would find.
+#[test]
+#[should_panic(expected = "the InstrId has no claim")]
+fn a_cancellation_finds_the_instruction_id_of_a_settled_transfer() {
+    let order = ModelOrder::default();
+    order.check_steps("I1 U1 ACSC", false, 1);
+    let claim_id = lanecast_ledger::build_claim_id(b"instruction-1");
+    assert!(order.find_position(&claim_id).is_some(), "the InstrId has no claim");
 }
 
 #[test]

@@ -226,7 +226,9 @@ fn each_defect_is_named() {
         assert!(errors.contains(expected), "expected {expected:?} in {errors:?}");
         let mut report = Vec::new();
         write_rejection_report(&mut report, build_header(), &message, Some(&[None, None])).unwrap();
-        assert_eq!(find_texts(&report, "GrpSts"), ["RJCT"]);
+        // Nothing shows whether an intact copy of a message without a readable transfer is settled.
+        let is_in_doubt = message.id.is_some() && message.transfers.is_empty();
+        assert_eq!(find_texts(&report, "GrpSts"), [if is_in_doubt { "PDNG" } else { "RJCT" }]);
         assert!(find_texts(&report, "AddtlInf").iter().all(|text| text.chars().count() <= 105));
     }
 }
@@ -294,6 +296,7 @@ fn a_party_matches_only_its_complete_identifier() {
         (branch, "", "BBBBFRPPLYO", Ok(30)),
         (branch, "", "BBBBFRPP/4711", Ok(30)),
         (bic, "", "BBBBFRPPLYO", Ok(20)),
+        (branch, "", "BBBBFRPP/4711,22,EUR\nBBBBFRPPLYO", Ok(30)),
         (&format_member("IENCC", "17"), "", "IENCC:17", Ok(30)),
         (&format_member("IENCC", "17"), "", "IENCC:17/4711", Ok(30)),
         (&format_member("GBDSC", "17"), "", "IENCC:17", Err("no EUR account")),
@@ -316,6 +319,16 @@ fn a_party_matches_only_its_complete_identifier() {
             }
         }
     }
+}
+
+#[test]
+fn a_placeholder_beside_a_uetr_is_no_reference() {
+    let placeholder = "<TxId>NOTPROVIDED</TxId><UETR>";
+    let first = format!("{placeholder}4f2b8c1e-5a47-4d09-9b6e-7c1d2e8f4a30</UETR>");
+    assert_eq!(
+        format_errors(&read_variant(&[("<UETR>", placeholder), ("<TxId>pay-1</TxId>", &first)])),
+        ""
+    );
 }
 
 #[test]

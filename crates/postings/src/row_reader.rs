@@ -72,7 +72,7 @@ pub(crate) fn build_error(line: &Line, message: impl Display) -> InputError {
 }
 
 /// One row that is not blank.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row<T> {
     /// The number of the row's first line, from 1.
     pub line_number: u64,

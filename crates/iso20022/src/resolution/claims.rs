@@ -52,19 +52,23 @@ impl<O: Order> Resolver<'_, O> {
                     }
                 }
                 if !steps.is_empty() {
-                    self.run_steps(searches, steps, kind).await?;
+                    let reused_steps = self.run_steps(searches, steps, kind).await?;
+                    if !reused_steps.is_empty() {
+                        self.run_steps(searches, reused_steps, ReferenceKind::ReusedId).await?;
+                    }
                 }
             }
         }
         Ok(())
     }
 
+    /// Returns the steps that replace those whose `TxId` an unrelated transfer holds.
     async fn run_steps(
         &mut self,
         searches: &mut [Search<'_>],
         mut steps: Vec<Step>,
         kind: ReferenceKind,
-    ) -> Result<(), String> {
+    ) -> Result<Vec<Step>, String> {
         let has_periods = kind == ReferenceKind::Uetr && self.message.has_dated_ids;
         match self.mode {
             ResolutionMode::Claim => {
@@ -84,6 +88,7 @@ impl<O: Order> Resolver<'_, O> {
         let holders = steps.iter().filter_map(|step| step.holder);
         let positions = holders.filter(|&(_, is_original)| !is_original).map(|holder| holder.0);
         let payloads = self.order.read_payloads(&positions.collect()).await?;
+        let mut reused_steps = Vec::new();
         for step in steps {
             let (search, Some((position, is_original))) =
                 (&mut searches[step.search_index], step.holder)
@@ -100,13 +105,20 @@ impl<O: Order> Resolver<'_, O> {
                 Some(claim) => claimant.compare_with_holder(claim, kind),
                 None => Some(Relation::Ambiguous),
             };
-            let Some(relation) = relation else { continue };
+            let Some(relation) = relation else {
+                if kind == ReferenceKind::LocalId {
+                    let id = claimant.build_id(ReferenceKind::ReusedId, self.message.has_dated_ids);
+                    reused_steps.extend(id.map(|id| Step { id, holder: None, ..step }));
+                    search.has_reused_id = true;
+                }
+                continue;
+            };
             if let (Relation::Same, Some(claim)) = (relation, &claim) {
                 search.original.clone_from(claim);
             }
             search.holders.push(Holder { position, claim, relation });
         }
-        Ok(())
+        Ok(reused_steps)
     }
 
     /// Removes the steps whose claims are refused.
@@ -152,7 +164,8 @@ impl<O: Order> Resolver<'_, O> {
         searches: &mut [Search<'_>],
         steps: &mut Vec<Step>,
     ) -> Result<(), String> {
-        let get_date = |step: &Step| BusinessDate::split_id(&step.id).0.expect("the IDs are dated");
+        let today = self.message.today;
+        let get_date = |step: &Step| BusinessDate::split_id(&step.id).0.unwrap_or(today);
         let get_line_number = |step: &Step| searches[step.search_index].transfer.line_number;
         let line_numbers =
             BTreeMap::from_iter(steps.iter().map(|step| (get_date(step), get_line_number(step))));

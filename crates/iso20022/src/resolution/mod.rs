@@ -8,7 +8,7 @@ mod payments;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanecast_postings::Posting;
+use lanecast_postings::{Encoding, Posting};
 use lanecast_protocol::{IdStatus, Position, SubmitStatus};
 
 use crate::claim::{Claim, ReferenceKind, Relation};
@@ -66,6 +66,7 @@ struct Holder {
 /// The state of one transfer's resolution.
 struct Search<'a> {
     transfer: &'a Transfer,
+    named_encoding: Option<&'static Encoding>,
     own: Claim,
     /// The earliest version of the transfer that is known so far.
     original: Claim,
@@ -73,6 +74,8 @@ struct Search<'a> {
     holders: Vec<Holder>,
     /// The last kind of reference that the search has reached.
     reached_kind: ReferenceKind,
+    /// Whether an unrelated transfer holds its `TxId`.
+    has_reused_id: bool,
     /// The status of a claim that the cluster has refused.
     refusal: Option<SubmitStatus>,
 }
@@ -99,7 +102,16 @@ pub async fn resolve_transfers(
     let mut searches = Vec::from_iter(transfers.iter().filter_map(|&transfer| {
         let own = Claim::new(message, transfer)?;
         let (original, holders, reached_kind) = (own.clone(), Vec::new(), ReferenceKind::Uetr);
-        Some(Search { transfer, own, original, holders, reached_kind, refusal: None })
+        Some(Search {
+            transfer,
+            named_encoding: message.named_encoding,
+            own,
+            original,
+            holders,
+            reached_kind,
+            has_reused_id: false,
+            refusal: None,
+        })
     }));
     let mut resolver = Resolver { order, message, mode };
     resolver.follow_claims(&mut searches).await?;

@@ -1,38 +1,46 @@
 //! Decides the outcome of transfers from the transactions that the order has under their references.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanecast_ledger::{BusinessDate, Operation, Rejection, get_result_name};
 use lanecast_postings::QuotedId;
-use lanecast_protocol::{IdStatus, Position, ResultCode, SubmitStatus};
+use lanecast_protocol::{IdStatus, Position, Refusal, ResultCode, SubmitStatus};
 
 use super::{Holder, Order, Resolution, ResolutionMode, Resolver, Search};
 use crate::TransferOutcome;
-use crate::claim::{ReferenceKind, Relation};
+use crate::claim::{ReferenceKind, Relation, decode_again};
 
-/// A dated `UETR` without a claim is searched this many days before and after its settlement date.
+/// A dated `UETR` or an `InstrId` without a claim is searched this many days before and after its settlement date.
 const UNCLAIMED_DAY_COUNT: u16 = 7;
-const NEW_REFERENCES_ADVICE: &str = "if this is another payment, send it with a new TxId and UETR";
+const NEW_REFERENCES_ADVICE: &str =
+    "if this is another payment, send it with a new TxId, UETR and InstrId";
 
 /// An ordered transaction that may be the payment of a search.
 struct Candidate {
     id: Vec<u8>,
     position: Position,
     result: Option<ResultCode>,
-    /// Whether `id` is the search's `InstrId`, which other payments may reuse.
-    is_instruction: bool,
+    /// Whether other payments may have `id`: it is an `InstrId`, or a `TxId` that is known to be reused.
+    is_reusable: bool,
 }
 
 impl Search<'_> {
-    /// Returns the other IDs under which a version without claims may have been ordered, each with `is_instruction`.
+    /// Returns the other IDs under which a version without claims may have been ordered, each with `is_reusable`.
     fn list_aliases(&self, has_dated_ids: bool, today: BusinessDate) -> Vec<(Vec<u8>, bool)> {
         let (own, mut aliases) = (&self.own, Vec::new());
         if self.reached_kind > ReferenceKind::Uetr {
             for claim in [own, &self.original] {
                 let tx_id = claim.tx_id.as_ref().filter(|&text| *text != claim.paid_as);
-                aliases.extend(tx_id.map(|text| (claim.scope_id(text, has_dated_ids), false)));
+                aliases.extend(
+                    tx_id.map(|text| (claim.scope_id(text, has_dated_ids), self.has_reused_id)),
+                );
             }
             aliases.dedup();
+            let garbled_id = decode_again(&own.paid_as, self.named_encoding);
+            let garbled_id = garbled_id.map(|text| own.scope_id(&text, has_dated_ids));
+            aliases.extend(
+                garbled_id.filter(|id| Refusal::check_sizes(id, &[]).is_ok()).map(|id| (id, false)),
+            );
             let instruction_id = (self.transfer.references.instruction_id.as_deref())
                 .filter(|&text| text != own.paid_as && Some(text) != own.tx_id.as_deref());
             aliases.extend(instruction_id.map(|text| (own.scope_id(text, has_dated_ids), true)));
@@ -77,11 +85,9 @@ impl Search<'_> {
     ) -> Option<Relation> {
         let payment = self.transfer.payment.as_ref().expect("a search has a payment");
         let Some(payload) = payload else { return Some(Relation::Ambiguous) };
-        let difference = payment.compare_with_payload(payload);
-        if candidate.is_instruction {
-            return difference
-                .filter(|difference| !difference.has_other_date)
-                .map(|_| Relation::Ambiguous);
+        let difference = payment.compare_with_payload(payload, self.named_encoding);
+        if candidate.is_reusable {
+            return difference.map(|_| Relation::Ambiguous);
         }
         let Some(difference) = difference else { return Some(Relation::Different) };
         if let Some(holder) = self.find_holder(candidate) {
@@ -92,13 +98,16 @@ impl Search<'_> {
             .iter()
             .any(|claim| claim.find_uetr().map(str::as_bytes) == Some(text));
         // A later claim with the same memo may describe the candidate, in more detail than its payload.
-        let has_rival = self
-            .find_blocker()
-            .and_then(|holder| holder.claim.as_ref())
-            .is_some_and(|claim| claim.paid_as.as_bytes() == text && claim.memo == self.own.memo);
+        let has_rival =
+            self.find_blocker().and_then(|holder| holder.claim.as_ref()).is_some_and(|claim| {
+                claim.paid_as.as_bytes() == text
+                    && claim.memo == self.own.memo
+                    && claim.settlement_date == self.own.settlement_date
+            });
         let is_ambiguous = has_rival
             || difference.has_other_characters
-            || (!is_uetr && (difference.has_other_date || difference.has_other_bank));
+            || difference.has_other_bank
+            || (!is_uetr && difference.has_other_date);
         Some(if is_ambiguous { Relation::Ambiguous } else { Relation::Same })
     }
 
@@ -116,7 +125,7 @@ impl Search<'_> {
             candidate.result.is_none_or(|result| result == ResultCode::SUCCESS)
         };
         let (candidate, payload, relation) = related
-            .filter(|(candidate, ..)| may_be_paid(candidate) || !candidate.is_instruction)
+            .filter(|(candidate, ..)| may_be_paid(candidate) || !candidate.is_reusable)
             .min_by_key(|&(candidate, _, relation)| {
                 let is_alias =
                     BusinessDate::split_id(&candidate.id).1 != self.own.paid_as.as_bytes();
@@ -213,59 +222,75 @@ impl<O: Order> Resolver<'_, O> {
         let is_original =
             |search: &Search<'_>| search.own == search.original && search.find_blocker().is_none();
         // Most transfers are new. Their submission shows whether their own ID is taken.
-        self.add_candidates(searches, &mut candidates, |search, aliases| {
-            match mode == ResolutionMode::Claim && aliases.is_empty() && is_original(search) {
-                true => Vec::new(),
-                false => search.list_payment_ids(has_dated_ids),
-            }
-        })
-        .await?;
+        let expired_indexes = self
+            .add_candidates(searches, &mut candidates, |search, aliases| {
+                match mode == ResolutionMode::Claim && aliases.is_empty() && is_original(search) {
+                    true => Vec::new(),
+                    false => search.list_payment_ids(has_dated_ids),
+                }
+            })
+            .await?;
         let positions = candidates.iter().flatten().map(|candidate| candidate.position);
         let payloads = self.order.read_payloads(&positions.collect()).await?;
-        Ok(Vec::from_iter(searches.iter().zip(candidates).map(|(search, candidates)| {
-            let id = search.own.scope_id(&search.own.paid_as, has_dated_ids);
-            // The cluster compares payloads even if the history lacks them, and a taken ID pays nothing.
-            let needs_submission = candidates.iter().any(|candidate| {
-                candidate.id == id
-                    && !payloads.contains_key(&candidate.position)
-                    && search
-                        .find_holder(candidate)
-                        .is_none_or(|holder| holder.relation == Relation::Same)
-            });
-            if mode == ResolutionMode::Claim && needs_submission {
-                return Resolution::Open { id, is_claimed: true };
-            }
-            let resolution = search.resolve_from_candidates(&candidates, &payloads);
-            resolution.unwrap_or_else(|| search.resolve_from_claims(has_dated_ids))
-        })))
+        Ok(Vec::from_iter(searches.iter().zip(candidates).enumerate().map(
+            |(index, (search, candidates))| {
+                let id = search.own.scope_id(&search.own.paid_as, has_dated_ids);
+                // The cluster compares payloads even if the history lacks them, and a taken ID pays nothing.
+                let needs_submission = candidates.iter().any(|candidate| {
+                    candidate.id == id
+                        && !payloads.contains_key(&candidate.position)
+                        && search
+                            .find_holder(candidate)
+                            .is_none_or(|holder| holder.relation == Relation::Same)
+                });
+                if mode == ResolutionMode::Claim && needs_submission {
+                    return Resolution::Open { id, is_claimed: true };
+                }
+                let resolution = search.resolve_from_candidates(&candidates, &payloads);
+                if resolution.is_none() && expired_indexes.contains(&index) {
+                    let status = SubmitStatus::Refused(Refusal::TooOld);
+                    return Resolution::Decided(TransferOutcome {
+                        id,
+                        status,
+                        result: None,
+                        cause: None,
+                    });
+                }
+                resolution.unwrap_or_else(|| search.resolve_from_claims(has_dated_ids))
+            },
+        )))
     }
 
     /// Looks up the IDs that `list_ids` gives for each search and its candidates, and adds those that are ordered.
+    /// Returns the indexes of the searches with an expired ID, which may have been ordered.
     async fn add_candidates(
         &mut self,
         searches: &[Search<'_>],
         candidates: &mut [Vec<Candidate>],
         list_ids: impl Fn(&Search<'_>, &[Candidate]) -> Vec<(Vec<u8>, bool)>,
-    ) -> Result<(), String> {
-        let (mut ids, mut owners) = (Vec::new(), Vec::new());
+    ) -> Result<BTreeSet<usize>, String> {
+        let (mut ids, mut owners, mut expired_indexes) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (index, search) in
             searches.iter().enumerate().filter(|(_, search)| search.refusal.is_none())
         {
-            for (id, is_instruction) in list_ids(search, &candidates[index]) {
+            for (id, is_reusable) in list_ids(search, &candidates[index]) {
                 ids.push(id);
-                owners.push((index, is_instruction));
+                owners.push((index, is_reusable));
             }
         }
         let statuses = self.order.look_up_ids(&ids).await?;
-        for ((id, (index, is_instruction)), status) in ids.into_iter().zip(owners).zip(statuses) {
+        for ((id, (index, is_reusable)), status) in ids.into_iter().zip(owners).zip(statuses) {
+            expired_indexes.extend((status == IdStatus::Expired).then_some(index));
             let IdStatus::Final { position, result, time } = status else { continue };
-            // No payment is settled more than a day before its date.
-            let is_earlier_payment = (time.zip(searches[index].own.settlement_date))
-                .is_some_and(|(time, date)| time.to_unix_day() + 1 < date.0.into());
-            if !(is_instruction && is_earlier_payment) {
-                candidates[index].push(Candidate { id, position, result, is_instruction });
+            // Under a reusable ID, only a recent transaction may be an earlier version.
+            let is_earlier_payment =
+                (time.zip(searches[index].own.settlement_date)).is_some_and(|(time, date)| {
+                    time.to_unix_day() + u64::from(UNCLAIMED_DAY_COUNT) < date.0.into()
+                });
+            if !(is_reusable && is_earlier_payment) {
+                candidates[index].push(Candidate { id, position, result, is_reusable });
             }
         }
-        Ok(())
+        Ok(expired_indexes)
     }
 }

@@ -47,7 +47,7 @@ pub struct Arguments {
     #[arg(long, short, value_name = "FILE")]
     file: Option<PathBuf>,
     /// The input is a pacs.008. This is its account map, as for submit.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["ids", "id_date", "owner", "exact_ids"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["ids", "id_date", "owner"])]
     account_map: Option<PathBuf>,
     /// Each ID of the pacs.008 has its IntrBkSttlmDt, as for submit.
     #[arg(long, requires = "account_map")]
@@ -72,8 +72,14 @@ pub struct Arguments {
 
 impl Arguments {
     fn build_checks(&self, client_id: ClientId, cancels_ids: bool) -> Option<IdChecks> {
-        if self.exact_ids || self.owner.is_some() || self.account_map.is_some() {
+        if self.exact_ids || self.owner.is_some() {
             return None;
+        }
+        if self.account_map.is_some() {
+            // The claims have resolved all but a `TxId` under another date.
+            let search =
+                SimilarIdSearch { includes_dates: cancels_ids, ..SimilarIdSearch::default() };
+            return Some(IdChecks { client_id, search, other_clients: Vec::new(), accounts: None });
         }
         let (identity, is_typed) = (&self.client.identity, !self.ids.is_empty());
         let search = match cancels_ids {
@@ -132,9 +138,9 @@ async fn print_statuses(arguments: Arguments, cancels_ids: bool) -> anyhow::Resu
         printed_epoch: None,
     };
     let is_answered = match (&arguments.account_map, arguments.ids.is_empty()) {
-        (Some(map_path), _) => lookup.answer_message(&arguments, map_path).await.map(|()| true)?,
+        (Some(map_path), _) => lookup.answer_message(&arguments, map_path).await?,
         (None, true) => lookup.answer_input(&arguments).await?,
-        (None, false) => lookup.answer_arguments(&arguments).await?,
+        (None, false) => lookup.answer_list(|| arguments.list_rows()).await?,
     };
     lookup.progress.finish_and_clear();
     lookup.printer.writer.flush()?;
@@ -178,15 +184,18 @@ impl Lookup {
     }
 
     /// Returns false if an invalid row has prevented all cancellations.
-    async fn answer_arguments(&mut self, arguments: &Arguments) -> anyhow::Result<bool> {
+    async fn answer_list(
+        &mut self,
+        list_rows: impl Fn() -> Vec<Row<IdRow>>,
+    ) -> anyhow::Result<bool> {
         let mut pass = Some(Pass::Answer);
         if self.client.is_some() {
-            let check = self.answer_rows(arguments.list_rows(), Pass::Check);
+            let check = self.answer_rows(list_rows(), Pass::Check);
             check.await.context("nothing was cancelled")?;
             pass = self.select_second_pass();
         }
         let Some(pass) = pass else { return Ok(false) };
-        self.answer_rows(arguments.list_rows(), pass).await.map(|()| true)
+        self.answer_rows(list_rows(), pass).await.map(|()| true)
     }
 
     /// Returns false if an invalid row has prevented all cancellations.
@@ -209,11 +218,12 @@ impl Lookup {
         self.answer_batches(spawn_parser(input), pass).await.map(|()| true)
     }
 
+    /// Returns false if an invalid row has prevented all cancellations.
     async fn answer_message(
         &mut self,
         arguments: &Arguments,
         map_path: &Path,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<bool> {
         let (input, options) =
             (Input::open(arguments.file.as_deref())?, arguments.input.build_options(self.owner));
         let map = load_account_map(map_path, &options)?;
@@ -221,8 +231,9 @@ impl Lookup {
         let message = read_message(input, &map, options.encoding, arguments.dated_ids)?;
         let (rows, epoch) =
             resolve_payment_ids(&arguments.client, &map, &message, self.client.is_some()).await?;
-        self.printed_epoch = epoch;
-        self.answer_rows(rows, Pass::Answer).await
+        // Without a valid row, `reader` looks nothing up, and has no epoch.
+        self.printed_epoch = epoch.filter(|_| rows.iter().any(|row| row.content.is_ok()));
+        self.answer_list(|| rows.clone()).await
     }
 
     async fn answer_batches(

@@ -17,9 +17,8 @@ pub async fn resolve_payment_ids(
     message: &Message,
     claims_references: bool,
 ) -> anyhow::Result<(Vec<Row<IdRow>>, Option<Epoch>)> {
-    if let Some(error) =
-        message.get_error().filter(|_| !message.is_complete || message.transfers.is_empty())
-    {
+    let is_readable = message.is_complete && !message.transfers.is_empty();
+    if let Some(error) = message.get_error().filter(|_| claims_references || !is_readable) {
         bail!("{}", escape_message(&error.to_string()));
     }
     let mut order =
@@ -32,7 +31,14 @@ pub async fn resolve_payment_ids(
     // Only this mode compares each payload, and so tells a transfer from another one with its ID.
     let mut resolutions =
         resolve_transfers(&Vec::from_iter(&message.transfers), ResolutionMode::Read).await?;
-    if claims_references {
+    let has_conflict = |resolution: &Option<Resolution>| match resolution {
+        Some(Resolution::Decided(outcome)) => {
+            !outcome.status.is_acknowledged() && outcome.status != SubmitStatus::Unknown
+        }
+        resolution => resolution.is_none(),
+    };
+    // A file with an invalid row is not cancelled.
+    if claims_references && !resolutions.iter().any(has_conflict) {
         let (transfers, open_resolutions): (Vec<_>, Vec<_>) =
             (message.transfers.iter().zip(&mut resolutions))
                 .filter(|(_, resolution)| match resolution {

@@ -60,12 +60,17 @@ async fn settled_transfer_stays_settled_and_is_not_paid_again() {
         "b.xml",
         &with_uetr.replace("3f2b", "5f2b").replace("<UETR>5f2b", "<TxId>pay-3</TxId><UETR>5f2b"),
     );
+    write_file("c.xml", &PAYMENTS.replace("3f2b", "5f2b").replace("invoice-1", "invoice-9"));
+    let (_, errors) = run_client("cancel --file c.xml --account-map a.csv", 1).await;
+    assert!(errors.contains("nothing was cancelled"), "{errors}");
     for command in ["cancel", "cancel", "lookup"] {
         let (rows, _) = run_client(&format!("{command} --file b.xml --account-map a.csv"), 0).await;
         let rows = Vec::from_iter(rows.lines());
         assert!(rows[0].starts_with("\"pay-1\" final") && rows[0].contains("posted"), "{rows:?}");
         assert!(rows[1].starts_with("\"5f2b") && rows[1].contains("cancelled"), "{rows:?}");
     }
+    let (_, errors) = run_client("cancel PAY-3", 1).await;
+    assert!(errors.contains("a reference of a pacs.008 transfer"), "{errors}");
     let message = PAYMENTS.replace(
         "<UETR>3f2b8c1e-5a47-4d09-9b6e-7c1d2e8f4a30</UETR>",
         &format!("<TxId>pay-3</TxId>{uetr}"),
