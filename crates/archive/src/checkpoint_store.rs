@@ -160,12 +160,28 @@ impl Archive {
         cluster_id: ClusterId,
         last: Checkpoint,
     ) -> Result<CheckpointChain, ArchiveError> {
-        let mut checkpoints = vec![last];
-        while let Some((number, hash)) = checkpoints.last().and_then(|last| last.previous) {
-            checkpoints.push(self.read_linked_checkpoint(cluster_id, number, hash).await?);
+        let (checkpoints, failure) = self.read_checkpoint_suffix(cluster_id, last).await;
+        failure.map_or(Ok(CheckpointChain(checkpoints)), |(_, error)| Err(error))
+    }
+
+    /// Returns `last` after those of its predecessors that can be read, oldest first, and the number and the
+    /// error of the one that cannot.
+    pub async fn read_checkpoint_suffix(
+        &self,
+        cluster_id: ClusterId,
+        last: Checkpoint,
+    ) -> (Vec<Checkpoint>, Option<(u64, ArchiveError)>) {
+        let (mut checkpoints, mut failure) = (vec![last], None);
+        while failure.is_none()
+            && let Some((number, hash)) = checkpoints.last().and_then(|last| last.previous)
+        {
+            match self.read_linked_checkpoint(cluster_id, number, hash).await {
+                Ok(checkpoint) => checkpoints.push(checkpoint),
+                Err(error) => failure = Some((number, error)),
+            }
         }
         checkpoints.reverse();
-        Ok(CheckpointChain(checkpoints))
+        (checkpoints, failure)
     }
 
     /// Reads the checkpoint that a successor names by `number` and `hash`.

@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 
 use lanecast_archive::{Checkpoint, Segment};
-use lanecast_protocol::{CommitTime, Position, ResultCode, SnapshotManifest};
+use lanecast_protocol::{ClusterConfig, CommitTime, Position, ResultCode, SnapshotManifest};
 use lanecast_storage::disk::{Disk, MemoryDisk, OpenMode};
 
 use super::format::{StoredSnapshot, count_chunks, encode_chunk, locate_chunk};
@@ -71,6 +71,24 @@ pub(crate) fn describe_checkpoint(checkpoint: &Checkpoint, segment: &Segment) ->
     }
 }
 
+/// Returns the end of the result blocks in `store` that are confirmed and of the order of `config`, and the
+/// number of blocks before the first one that is known to be missing.
+fn measure_own_results(store: &SnapshotStore, config: &ClusterConfig) -> io::Result<(u64, u64)> {
+    let mut rounds = store.list_rounds()?.0.into_iter().rev();
+    let Some(snapshot) = rounds.find_map(|round| store.read_manifest(round).ok()) else {
+        return Ok((0, 0));
+    };
+    let StoredSnapshot { manifest, complete_block_count } = snapshot;
+    let (position, mut log) =
+        (manifest.order_point.position, ResultLog::new(store.result_file.clone()));
+    let missing_blocks = complete_block_count..manifest.result_block_count;
+    log.restore_end(position, missing_blocks, &manifest.last_result_records);
+    let standing = Standing::resume_at(store.standing_file.load_standing(), position, config);
+    let stored_count = store.result_file.get_length()? / BLOCK_BYTES as u64;
+    let block_count = log.count_blocks_below(standing.confirmed_position)?.min(stored_count);
+    Ok((block_count, complete_block_count.min(block_count)))
+}
+
 /// Writes a snapshot and its results into the directory of a stopped replica. It counts only after `commit_snapshot`.
 pub struct SnapshotImport {
     store: SnapshotStore,
@@ -78,7 +96,9 @@ pub struct SnapshotImport {
     manifest: SnapshotManifest,
     unwritten_state: Vec<u8>,
     result_bytes: u64,
-    /// The offset of the first bytes of the result log that were skipped.
+    /// The result of `measure_own_results`.
+    own_block_counts: (u64, u64),
+    /// The offset of the first skipped bytes of the result log that the replica lacks.
     first_skipped_offset: Option<u64>,
 }
 
@@ -86,12 +106,21 @@ impl SnapshotImport {
     /// Starts the snapshot of `checkpoint`, whose segment is `segment`.
     pub fn new(
         store: SnapshotStore,
+        config: &ClusterConfig,
         checkpoint: &Checkpoint,
         segment: &Segment,
     ) -> io::Result<SnapshotImport> {
-        let chunk_bytes = store.options.chunk_bytes;
-        let manifest = SnapshotManifest { chunk_bytes, ..describe_checkpoint(checkpoint, segment) };
+        SnapshotImport::from_manifest(store, config, describe_checkpoint(checkpoint, segment))
+    }
+
+    fn from_manifest(
+        store: SnapshotStore,
+        config: &ClusterConfig,
+        manifest: SnapshotManifest,
+    ) -> io::Result<SnapshotImport> {
+        let manifest = SnapshotManifest { chunk_bytes: store.options.chunk_bytes, ..manifest };
         let mut import = SnapshotImport {
+            own_block_counts: measure_own_results(&store, config)?,
             store,
             manifest,
             unwritten_state: Vec::new(),
@@ -117,11 +146,29 @@ impl SnapshotImport {
         Ok(())
     }
 
-    /// Leaves the blocks with the next `byte_count` bytes of the result log missing.
-    pub fn skip_results(&mut self, byte_count: usize) -> io::Result<()> {
-        self.first_skipped_offset.get_or_insert(self.result_bytes);
+    /// Keeps the replica's own confirmed blocks in the next `byte_count` bytes of the result log, and leaves the others missing.
+    pub fn skip_results(&mut self, byte_count: u64) -> io::Result<()> {
+        let (own_count, complete_count) = self.own_block_counts;
+        let (start, end) = (self.result_bytes, self.result_bytes + byte_count);
+        let [own_end, complete_end] =
+            [own_count, complete_count].map(|count| (count * BLOCK_BYTES as u64).clamp(start, end));
+        if complete_end < end {
+            self.first_skipped_offset.get_or_insert(complete_end);
+        }
         // The file may have valid blocks of another order there.
-        self.write_results(&vec![0; byte_count])
+        self.result_bytes = own_end;
+        while self.result_bytes < end {
+            let length = (end - self.result_bytes).min(lanecast_archive::PART_BYTES_MAX as u64);
+            self.write_results(&vec![0; length as usize])?;
+        }
+        Ok(())
+    }
+
+    /// Skips all of the result log but its last `byte_count` bytes. Call it before any other result.
+    pub fn skip_earlier_results(&mut self, byte_count: u64) -> io::Result<()> {
+        self.skip_results(
+            (self.manifest.result_block_count * BLOCK_BYTES as u64).saturating_sub(byte_count),
+        )
     }
 
     /// Replaces all other snapshots by this one. Requires that it is of the order of `epoch`, and that independent processes
@@ -174,6 +221,80 @@ impl SnapshotImport {
                 DiskCompletion::WriteFailed(_, error) | DiskCompletion::ResultLogFailed(error),
             ) => Err(error),
             _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use lanecast_protocol::{OrderPoint, Restore, Round};
+    use lanecast_storage::disk::read_file;
+
+    use super::*;
+
+    /// Starts the import of a snapshot after `count` rejections, and returns it with the result log.
+    fn start_import(
+        disk: &MemoryDisk,
+        config: &ClusterConfig,
+        count: usize,
+    ) -> (SnapshotImport, Vec<u8>) {
+        let (mut recorder, mut bytes) =
+            (ResultRecorder::new(Position(0), 0, &[]).unwrap(), Vec::new());
+        recorder.record_batch(Position(0), None, &vec![ResultCode(1); count], &mut bytes).unwrap();
+        let (result_block_count, last_result_records) = recorder.describe_end();
+        let manifest = SnapshotManifest {
+            state_machine: "ledger".to_owned(),
+            order_point: OrderPoint {
+                round: Round(count as u64),
+                position: Position(count as u64),
+            },
+            entries: Vec::new(),
+            chain_hash: [0; 32],
+            state_digest: [0; 32],
+            result_block_count,
+            last_result_records,
+            state_bytes: 0,
+            chunk_bytes: 0,
+            content_checksum: 0,
+            rule_version: Default::default(),
+        };
+        let store = SnapshotStore::open(
+            Arc::new(disk.clone()),
+            Path::new("/replica"),
+            config,
+            Default::default(),
+        );
+        (SnapshotImport::from_manifest(store.unwrap(), config, manifest).unwrap(), bytes)
+    }
+
+    #[test]
+    fn skipped_results_keep_the_own_blocks_that_no_restore_has_assigned_again() {
+        let restore = Restore {
+            epoch: 1,
+            first_position: Position(900),
+            generation_id: None,
+            archive_segment: None,
+        };
+        for (restores, kept_count) in [(Vec::new(), 4), (vec![restore], 2)] {
+            let disk = MemoryDisk::default();
+            disk.create_directory(Path::new("/replica")).unwrap();
+            let (mut import, bytes) = start_import(&disk, &ClusterConfig::default(), 1700);
+            import.write_results(&bytes).unwrap();
+            import.commit_snapshot(0).unwrap();
+
+            let config = ClusterConfig { restores, ..ClusterConfig::default() };
+            let (mut import, mut expected) = start_import(&disk, &config, 3300);
+            let skipped_bytes = 6 * BLOCK_BYTES + 10;
+            import.skip_earlier_results((expected.len() - skipped_bytes) as u64).unwrap();
+            import.write_results(&expected[skipped_bytes..]).unwrap();
+            assert_eq!(import.first_skipped_offset, Some((kept_count * BLOCK_BYTES) as u64));
+            import.commit_snapshot(1).unwrap();
+            expected[kept_count * BLOCK_BYTES..skipped_bytes].fill(0);
+            assert!(
+                read_file(&disk, Path::new("/replica/results"), usize::MAX).unwrap() == expected
+            );
         }
     }
 }

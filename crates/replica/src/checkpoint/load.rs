@@ -16,7 +16,8 @@ use lanecast_storage::disk::SystemDisk;
 
 /// Loads `checkpoint`, whose segment is `segment`, into the replica's locked `directory`, in place of its snapshots.
 /// Requires that it is of the order of the last epoch of `config`. Returns false, and keeps the snapshots and results,
-/// if its state is damaged. The results of a damaged part are left missing.
+/// if its state is damaged, or the manifest of a predecessor before which a replay can start. The results of any other
+/// damaged object are left missing, unless the replica has them.
 pub(super) async fn load_checkpoint(
     archive: &Archive,
     config: &ClusterConfig,
@@ -24,12 +25,25 @@ pub(super) async fn load_checkpoint(
     directory: &Path,
 ) -> io::Result<bool> {
     let store = SnapshotStore::open(Arc::new(SystemDisk), directory, config, Default::default())?;
-    let mut import = SnapshotImport::new(store, &checkpoint, segment)?;
-    let chain = archive.read_checkpoint_chain(config.cluster_id, checkpoint).await;
-    let chain = chain.map_err(io::Error::other)?;
-    let all_parts = chain.as_slice().iter().flat_map(|checkpoint| &checkpoint.parts);
+    let mut import = SnapshotImport::new(store, config, &checkpoint, segment)?;
+    let (chain, failure) = archive.read_checkpoint_suffix(config.cluster_id, checkpoint).await;
+    let all_parts = chain.iter().flat_map(|checkpoint| &checkpoint.parts);
     let result_parts = all_parts.filter(|part| part.kind == PartKind::Results);
-    let parts = Vec::from_iter(chain.get_last().iter_state_parts().chain(result_parts));
+    if let Some((number, error)) = failure {
+        if !error.is_invalid_object() {
+            return Err(io::Error::other(error));
+        }
+        tracing::error!(%error, "skipped a damaged manifest of a checkpoint");
+        let start = archive.read_archive_start().await.map_err(io::Error::other)?;
+        if start.is_none_or(|start| start.number < number) {
+            return Ok(false);
+        }
+        import.skip_earlier_results(
+            result_parts.clone().map(|part| u64::from(part.byte_count)).sum(),
+        )?;
+    }
+    let state_parts = chain.last().expect("it has the checkpoint").iter_state_parts();
+    let parts = Vec::from_iter(state_parts.chain(result_parts));
     let mut reads = pin!(archive.read_parts(parts.iter().copied()));
     for part in &parts {
         let is_state = part.kind == PartKind::State;
@@ -41,7 +55,7 @@ pub(super) async fn load_checkpoint(
                 if is_state {
                     return Ok(false);
                 }
-                import.skip_results(part.byte_count as usize)?;
+                import.skip_results(part.byte_count.into())?;
             }
             Err(error) => return Err(io::Error::other(error)),
         }

@@ -51,3 +51,24 @@ async fn restored_replicas_serve_without_damaged_parts_and_add_them_once_they_ar
     .await;
     assert_eq!(read_statements(&cluster, REPLICA_NAMES[0]).await, statements);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replicas_start_beside_a_damaged_manifest_before_the_newest_one() {
+    let mut cluster = start_cluster().await;
+    let mut end = Position(0);
+    for day in 1..=3 {
+        run_business_day(&cluster, day).await;
+        end = write_checkpoint(&cluster).await;
+        if day == 1 {
+            cluster.run_operation("archive prune --before 999999").await;
+        }
+    }
+    wipe_all_nodes(&mut cluster);
+    cluster.run_operation(NEW_EPOCH).await;
+    let path = cluster.get_directory().get_path().join("archive/checkpoints/manifests");
+    let manifests = walkdir::WalkDir::new(path).sort_by_file_name().into_iter().map(Result::unwrap);
+    let manifest = manifests.filter(|entry| entry.file_type().is_file()).nth(1).unwrap();
+    fs::write(manifest.path(), "damaged").unwrap();
+    start_stopped_nodes(&mut cluster).await;
+    assert_eq!(cluster.wait_until_replicas_agree(end).await, end);
+}

@@ -26,12 +26,20 @@ fn build_checkpoint(
 #[test]
 fn import_repairs_damage_and_keeps_the_positions_before_and_after_it() {
     let order = Order::generate(40, BATCH_COUNT);
-    let mut replica = build_peer(&order, BATCH_COUNT, 100).0;
+    let (replica, end_snapshot) = build_peer(&order, BATCH_COUNT, 100);
     let damaged_start = format!("{DIRECTORY}/{:020}", Order::get_position(150).0);
     let damaged_path =
         replica.list_files().into_iter().find(|path| path.to_str() > Some(&damaged_start));
     replica.disk.modify_file(&damaged_path.unwrap(), |bytes| bytes[0] ^= 1).unwrap();
+    let disk = replica.disk.clone();
+    drop(replica);
+    // The start after the load of a checkpoint that precedes the last segments.
+    let mut replica = TestReplica::open(&disk, OPTIONS);
     replica.checkpoints.files = build_checkpoint(&order, 100..300);
+    replica.restore_snapshot(&build_peer(&order, 300, 60).1);
+    replica.ledger.open_index(Position(0), build_config(Vec::new()));
+    replica.ledger.open_index(Order::get_position(300), build_config(Vec::new()));
+    restore_snapshot(&mut replica, &end_snapshot);
     Sources { order: &order, has_log: false, peer: None }.wait_until_complete(&mut replica);
 }
 
@@ -62,6 +70,17 @@ fn import_confirms_no_unconfirmed_or_reassigned_position() {
         Sources { order: &order, has_log: false, peer: None }.wait_until_ready(&mut replica);
         assert_eq!(replica.read_page(0, &build_query(Position(0))).unwrap().end, end);
         replica.check_statement(&order, build_query(Order::get_position(250))).unwrap();
+        // The gap has failed without a log, so only its retry fills it.
+        let (mut sources, deadline) =
+            (Sources { order: &order, has_log: true, peer: None }, Instant::now() + TIMEOUT);
+        while replica.check_statement(&order, build_query(end)).is_err() {
+            assert!(Instant::now() < deadline, "the gap is not retried");
+            match replica.take_request() {
+                Some(request) => sources.serve_request(request),
+                None => std::thread::sleep(Duration::from_millis(1)),
+            }
+        }
+        sources.wait_until_complete(&mut replica);
     }
 }
 
