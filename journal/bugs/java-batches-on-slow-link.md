@@ -14,4 +14,10 @@ in parts of half a window, so a link that becomes slow recovers. All 60,000 now 
 
 **Tests.** `SlowLinkTest` and `unansweredPostingsAreLimitedToTheWindow`.
 
-**Cost.** A new client's first burst needs about three more round trips to fill a fast link.
+**Cost.** A new client's first burst needs about three more round trips to fill a fast link, by calculation. `Benchmark.java` shows no difference beyond the noise of a busy machine. It ran
+alternately, three times each, with a development build of the cluster on the same 4 CPUs:
+
+| Payments | Before, per second | After |
+|--:|--:|--:|
+| 10,000 | 8,000 to 11,100 | 10,200 to 12,700 |
+| 1,000,000 | 96,000 to 127,000 | 89,000 to 127,000 |
