@@ -40,6 +40,8 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 
 ## Transaction IDs
 
+- [One identity for a pacs.008 transfer](pacs008-identity.md)
+- [Telling a lost payment from a wrong ID](cancelling-unused-ids.md)
 - [The ID index: a specialized LSM tree in place of fjall](id-index.md)
 - [The ID filter cache, and the copy of IDs to a wiped node](id-filter-cache.md)
 - [The ID index never runs ahead of its own log](id-index-behind-the-log.md)
@@ -53,6 +55,9 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 
 ## Replicas and history
 
+- [Holds on which a payee can rely](binding-holds.md)
+- [Checkpoints as a source for a running replica](checkpoints-as-a-source.md)
+- [Statement queries take turns and report progress](statement-scheduling.md)
 - [How a replica reads the lanes](replica.md)
 - [Finding a replica that has diverged](replica-divergence.md)
 - [A replica releases only what a peer has confirmed](result-confirmation.md)
@@ -86,6 +91,8 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 
 ## Clients and admission
 
+- [Holds in a file under a rate limit](holds-in-files.md)
+- [Survey of the resend timers between nodes](resend-timers.md)
 - [The client pipeline](client.md)
 - [One frame per client and round, and the CPU limit](client-cutoff.md)
 - [Admission by credit](credit.md)
@@ -105,6 +112,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 
 ## Operation
 
+- [Wire version 4](wire-version-4.md)
 - [Transport: the TLS stack and the I/O model](transport.md)
 - [Separate wire versions for clients and nodes](wire-versions.md)
 - [Changing clients, certificates and nodes while the cluster runs](access.md)
