@@ -11,7 +11,7 @@
   - The fetcher first chooses among confirmed snapshots, and those of donors with a running peer. It drops a download that is unconfirmed after 1 s.
   - Without one, it replays the archive. It becomes a copy only if the log is trimmed and there is no archive, or that has failed for 5 s.
   - Each replica pins its newest confirmed snapshot. A restored snapshot with two votes counts as confirmed at once.
-  - A copy probes the lanes for the log after the newest confirmed snapshot, its own or a peer's, and watches the archive. It then returns to its own confirmed snapshot.
+  - A copy probes the lanes for the log after the newest confirmed snapshot, its own or a peer's, or reads the archive from there. It then returns to its own confirmed snapshot.
     This also releases the copies that version 0.4.0 has made.
   - `node remove` no longer counts a replica that differs from the running, removed one as having its state. It still accepts a state that nothing confirms, since that is the remedy for lost replicas.
   - Readiness names a copy as such. It said "fetching a snapshot".
@@ -24,6 +24,6 @@
   pretend to trim, so they now also refuse a copy's probe. Random runs have a new last phase, in which two of at least three replicas must give results. Without the fix, 26 of the
   seeds 0 to 599 fail in it.
 - **Limit.** With `"discard"` and `log_retention_s` below `snapshot_interval_s`, the lanes may trim up to a snapshot that only two replicas were asked for. If both then fail,
-  no independent state exists for an emptied replica. Seed 1905 showed that, and the phase accepts a copy in exactly that case.
+  no independent state exists for an emptied replica. A restart of the survivor then loses its state too. Seeds 1905 and 7616 showed that, and the phase accepts a wait in exactly that case.
 - **Cost.** One more snapshot on the disk while nothing confirms a replica, and the initial state's bytes in memory. A replica that is added beside a single one replays the archive,
   where it used to copy; results wait until it has caught up.

@@ -1,8 +1,8 @@
 //! Replaces a copy that nothing confirms by a state that is independent of its donor.
 //!
 //! Invariants:
-//! - The copy is dropped only once the way to the head is known: the archive or the lanes' logs continue the
-//!   replica's newest confirmed snapshot, or the logs continue a peer's, which is then on this disk.
+//! - The copy may be the last state. It is dropped only for a confirmed snapshot on this disk, or for position 0, and only
+//!   once the lanes' logs continue that, or every block of the archive after it has been read.
 //! - The replica returns to its newest confirmed snapshot, or to position 0, as a restart would without the later
 //!   snapshots. It keeps all history that a base or a report to the lanes has covered.
 //! - The copy's snapshots are gone from the disk before a standing without its origin is stored.
@@ -10,13 +10,15 @@
 use std::io;
 use std::time::Duration;
 
+use lanecast_archive::{ArchiveError, BlockContents};
 use lanecast_protocol::{
-    FeedEntries, NodeId, Outbox, SnapshotMessage, SnapshotOffer, StateMachine, Timestamp,
+    FeedEntries, NodeId, OrderPoint, Outbox, Position, SnapshotMessage, SnapshotOffer,
+    StateMachine, Timestamp,
 };
 use lanecast_topology::FanOutPlan;
 
 use super::{Replica, ReplicaHost};
-use crate::archiver::{EntryRequester, HeadProbe};
+use crate::archiver::{ArchiveReplay, EntryRequester, HeadProbe};
 use crate::snapshot::offers::{Offers, Trust};
 use crate::snapshot::send_to_peer;
 use crate::stream::StreamCursor;
@@ -25,13 +27,15 @@ use crate::stream::StreamCursor;
 const DELAY_MIN: Duration = Duration::from_secs(2);
 const DELAY_MAX: Duration = Duration::from_secs(64);
 const OFFER_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+/// The time that offers get before a search selects the position from which it reads the archive.
+const OFFER_TIMEOUT: Duration = Duration::from_millis(500);
 /// The next search asks other peers, and probes the lanes again.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Separates the probe's stream ID from the replica's others.
 const STREAM_ID_OFFSET: u64 = 1 << 59;
 
 struct Search {
-    deadline: Timestamp,
+    started_at: Timestamp,
     offers: Offers,
     requester: EntryRequester,
     /// The latest confirmed state, and the probe of the log after it.
@@ -44,17 +48,36 @@ pub(super) struct CopyReplacement {
     /// The time of the first search, once the copy has reached the head.
     start_time: Option<Timestamp>,
     search: Option<Search>,
+    /// A replay that applies nothing, and its first position. It outlasts the searches.
+    trial_replay: Option<(Position, ArchiveReplay)>,
 }
 
 impl CopyReplacement {
     pub fn new(first_stream_id: u64) -> CopyReplacement {
         let stream_id = first_stream_id.wrapping_add(STREAM_ID_OFFSET);
-        CopyReplacement { stream_id, delay: DELAY_MIN, start_time: None, search: None }
+        CopyReplacement {
+            stream_id,
+            delay: DELAY_MIN,
+            start_time: None,
+            search: None,
+            trial_replay: None,
+        }
     }
 
     pub fn handle_offer(&mut self, now: Timestamp, peer: NodeId, offer: &SnapshotOffer) {
         if let Some(search) = &mut self.search {
             search.offers.record_offer(now, peer, offer.clone());
+        }
+    }
+
+    pub fn handle_blocks(
+        &mut self,
+        now: Timestamp,
+        position: Position,
+        result: Result<Vec<BlockContents>, ArchiveError>,
+    ) {
+        if let Some((_, replay)) = &mut self.trial_replay {
+            replay.handle_blocks(now, position, result);
         }
     }
 
@@ -84,6 +107,7 @@ impl<S: StateMachine> Replica<S> {
         let replacement = &mut self.copy_replacement;
         if !is_copy {
             (replacement.start_time, replacement.search) = (None, None);
+            replacement.trial_replay = None;
             if lag.is_current() {
                 replacement.delay = DELAY_MIN;
             }
@@ -102,53 +126,88 @@ impl<S: StateMachine> Replica<S> {
         let own_start = (self.find_confirmed_snapshot())
             .map_or_else(|| StreamCursor::new(self.config.lanes.len()), Into::into);
         let mut search = self.poll_replacement_offers(now, &own_start, outbox);
+        let catalog = &self.snapshots.producer.catalog;
         let peer_start = (search.offers.iter_trusted_manifests(Trust::Confirmed))
             .filter(|(_, manifest)| {
                 manifest.get_round() > own_start.order_point.round
                     && !self.snapshots.fetcher.is_rejected(manifest)
+                    && (catalog.find_snapshot(manifest.get_round()))
+                        .is_none_or(|own| own.manifest.to_sample() == manifest.to_sample())
             })
             .min_by_key(|(_, manifest)| std::cmp::Reverse(manifest.get_round()))
             .map(|(peer, manifest)| (peer.node, manifest.clone()));
         let start = peer_start.as_ref().map_or(own_start.clone(), |(_, manifest)| manifest.into());
+        let is_stored = catalog.find_snapshot(start.order_point.round).is_some();
+        let has_offers = now >= search.started_at + OFFER_TIMEOUT;
+        let has_archive = self.poll_trial_replay(now, start.order_point, has_offers);
         search.probe.take_if(|(probed, _)| probed.order_point != start.order_point);
         let (_, probe) = search.probe.get_or_insert_with(|| {
             let probe = HeadProbe::new(now, &start);
             (start, probe)
         });
         probe.poll_requests(now, &mut search.requester, outbox);
-        let has_log = probe.is_confirmed();
-        let has_archive = self.archiver.as_mut().is_some_and(|archiver| {
-            archiver.link.is_verification_needed = true;
-            archiver.link.is_head_readable
-                && archiver.link.find_replay_end(own_start.order_point).is_some()
-        });
-        let catalog = &self.snapshots.producer.catalog;
-        let own_snapshot = (peer_start.as_ref())
-            .and_then(|(_, manifest)| catalog.find_snapshot(manifest.get_round()));
-        match (peer_start, own_snapshot) {
-            (Some((_, manifest)), Some(own))
-                if own.manifest.to_sample() == manifest.to_sample() =>
-            {
+        let is_continued = probe.is_confirmed() || has_archive;
+        match peer_start {
+            Some((_, manifest)) if is_stored => {
                 // The replica has computed its state from a snapshot that has been confirmed since.
                 let standing = &mut self.comparator.standing;
                 standing.origin = None;
                 standing.confirmed_position =
                     standing.confirmed_position.max(manifest.order_point.position);
             }
-            (Some(peer_start), None) if has_log => {
+            Some(peer_start) if is_continued => {
+                self.copy_replacement.trial_replay = None;
                 let snapshots = &mut self.snapshots;
                 let tasks = &mut snapshots.tasks;
                 snapshots.fetcher.start_replacement(now, search.offers, peer_start, tasks);
             }
-            (peer_start, _)
-                if (has_archive || (has_log && peer_start.is_none()))
-                    && self.snapshots.producer.get_active_round().is_none() =>
-            {
+            None if is_continued && self.snapshots.producer.get_active_round().is_none() => {
                 return Ok(self.revert_copy(now, host, outbox)?.map(drop));
             }
             _ => self.copy_replacement.search = Some(search),
         }
         Ok(Ok(()))
+    }
+
+    /// Returns whether the archive has been read from `start` to an end that the lanes' logs continue. With
+    /// `is_start_settled`, a trial that does not help with `start` is replaced.
+    fn poll_trial_replay(
+        &mut self,
+        now: Timestamp,
+        start: OrderPoint,
+        is_start_settled: bool,
+    ) -> bool {
+        let trial = &mut self.copy_replacement.trial_replay;
+        let Some(archiver) = self.archiver.as_mut().filter(|archiver| archiver.replay.is_none())
+        else {
+            *trial = None;
+            return false;
+        };
+        let link = &mut archiver.link;
+        link.is_verification_needed = true;
+        let is_covered = |(first, replay): &(Position, ArchiveReplay)| {
+            (*first..=replay.applied.position).contains(&start.position)
+        };
+        // The peer that has offered a later start may be missing only from this search.
+        let is_useful = |trial @ (_, replay): &(Position, ArchiveReplay)| {
+            let is_reading = replay.failure.is_none()
+                && link
+                    .find_replay_end(replay.applied)
+                    .is_some_and(|end| replay.applied.position < end.position);
+            is_covered(trial) || (is_reading && start.position <= replay.applied.position)
+        };
+        if is_start_settled && !trial.as_ref().is_some_and(is_useful) {
+            *trial = Some((start.position, ArchiveReplay::new(start, now)));
+        }
+        let Some(trial) = trial else { return false };
+        while trial.1.take_batch().is_some() {}
+        trial.1.poll_reads(now, link);
+        is_covered(trial)
+            && link.is_head_readable
+            && link.is_head_verified()
+            && link
+                .find_replay_end(start)
+                .is_some_and(|end| trial.1.applied.position >= end.position)
     }
 
     /// Takes the present search or starts one, and sends its requests.
@@ -159,11 +218,12 @@ impl<S: StateMachine> Replica<S> {
         outbox: &mut Outbox,
     ) -> Search {
         let replacement = &mut self.copy_replacement;
-        let search = replacement.search.take().filter(|search| now < search.deadline);
+        let search =
+            replacement.search.take().filter(|search| now < search.started_at + SEARCH_TIMEOUT);
         let mut search = search.unwrap_or_else(|| {
             let routes = FanOutPlan::new(&self.config, &self.node.region).build_member_routes();
             Search {
-                deadline: now + SEARCH_TIMEOUT,
+                started_at: now,
                 offers: self.snapshots.fetcher.create_offers(),
                 requester: EntryRequester::new(replacement.stream_id, routes),
                 probe: None,

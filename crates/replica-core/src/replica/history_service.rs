@@ -39,8 +39,9 @@ impl<S: StateMachine> Replica<S> {
             }
             ArchiveReply::BlocksRead { position, result } => {
                 archiver.link.is_reading_blocks = false;
-                if let Some(replay) = &mut archiver.replay {
-                    replay.handle_blocks(now, position, result);
+                match &mut archiver.replay {
+                    Some(replay) => replay.handle_blocks(now, position, result),
+                    None => self.copy_replacement.handle_blocks(now, position, result),
                 }
             }
             ArchiveReply::SegmentsChecked { is_recheck, check } => {

@@ -106,6 +106,11 @@ impl Cluster {
         self.archive.is_damaged = true;
     }
 
+    /// Accepts failed requests from now on, such as those of a replay from a pruned position.
+    pub fn allow_archive_failures(&mut self) {
+        self.archive.is_damaged = true;
+    }
+
     /// Stores a checkpoint without parts at the end of the archive, and prunes all before it. Returns its position.
     pub fn prune_archive(&mut self) -> Position {
         let (store, cluster_id) = (&self.archive.store, self.config.cluster_id);

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{HistoryPolicy, NodeId, Role, Round};
-use lanecast_replica_core::Replica;
+use lanecast_protocol::{HistoryPolicy, NodeId, Role, Round, TransferStatus};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -85,13 +84,14 @@ fn is_history_discarded(cluster: &Cluster, round: Round) -> bool {
 }
 
 /// `snapshot_round` is that of the first replica's last snapshot before the others stopped. Only if the history
-/// after it is discarded may the second one remain a copy.
+/// after it is discarded may the second one keep waiting, as a copy or, after a restart of the first, without a state.
 fn wait_for_results(cluster: &mut Cluster, pair: [NodeId; 2], snapshot_round: Round) {
     let banks = &cluster.list_clients()[1..=cluster.get_config().regions.len()];
     let probes = Vec::from_iter(banks.iter().flat_map(|&bank| submit_probes(cluster, bank)));
     cluster.wait_until(RESULT_TIMEOUT, &format!("the replicas {pair:?} give results"), |cluster| {
         probes.iter().all(|&call| cluster.get_call(call).result.is_some())
-            || (cluster.find_replica(pair[1]).is_some_and(Replica::is_unconfirmed_copy)
+            || (cluster.get_snapshot_status(pair[1]).transfer
+                == Some(TransferStatus::WaitingForOffer)
                 && is_history_discarded(cluster, snapshot_round))
     });
 }

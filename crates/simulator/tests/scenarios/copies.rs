@@ -203,3 +203,33 @@ fn copy_downloads_a_confirmed_snapshot_that_precedes_its_state() {
     assert_eq!(cluster.get_snapshot_status(copy).transfer_count, 2);
     assert_recovery(&mut cluster);
 }
+
+#[test]
+fn copy_keeps_the_last_state_while_the_archive_cannot_be_replayed() {
+    for is_pruned in [false, true] {
+        let (mut cluster, [donor, copy, _]) = start_with_unconfirmed_donor();
+        let intact_block = if is_pruned {
+            cluster.prune_archive();
+            cluster.allow_archive_failures();
+            None
+        } else {
+            Some(cluster.damage_archived_block(Position(0), None))
+        };
+        cluster.start_node(copy);
+        cluster
+            .wait_until(RESULT_TIMEOUT, "the replica is a copy", |cluster| is_copy(cluster, copy));
+        cluster.run_for(Duration::from_secs(1));
+        cluster.cut_power(donor);
+        cluster.wipe_disk(donor);
+        let has_changed = cluster.run_until(2 * RESULT_TIMEOUT, |cluster| !is_copy(cluster, copy));
+        assert!(!has_changed, "is_pruned={is_pruned}: the replica has dropped the last state");
+        // A pruned archive needs a checkpoint, which the simulator cannot load.
+        if let Some((name, bytes)) = intact_block {
+            cluster.replace_archive_object(&name, Some(bytes));
+            cluster.wait_until(RESULT_TIMEOUT, "the copy is dropped", |cluster| {
+                !is_copy(cluster, copy)
+            });
+            assert_recovery(&mut cluster);
+        }
+    }
+}
