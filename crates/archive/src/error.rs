@@ -54,6 +54,12 @@ impl ArchiveError {
         self.is_damage() || matches!(self, ArchiveError::InvalidCheckpoint { .. })
     }
 
+    /// Returns whether the store cannot be used, which says nothing about the positions that it holds.
+    pub fn is_store_failure(&self) -> bool {
+        use ArchiveError::{Misconfigured, Setup, Store};
+        matches!(self, Setup(_) | Store(_) | Misconfigured { .. })
+    }
+
     /// Returns whether a read has failed because its position is pruned.
     pub fn is_pruned(&self) -> bool {
         match self {

@@ -228,7 +228,7 @@ pub enum ErrorKind {
     Unauthorized,
     /// This node cannot answer now; another node may.
     Unavailable,
-    /// A tail's next position is discarded, or the archive that holds it cannot be read. This
+    /// A tail's next position is discarded, or the archive that holds it is damaged. This
     /// replica can serve a tail from `earliest_position`; another may have more.
     HistoryUnavailable {
         earliest_position: Position,

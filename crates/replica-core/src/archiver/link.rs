@@ -28,6 +28,8 @@ pub(crate) struct ArchiveLink {
     pub is_head_known: bool,
     /// Whether the last reply has.
     pub is_head_readable: bool,
+    /// Whether the last reply was a [store failure](lanecast_archive::ArchiveError::is_store_failure).
+    pub is_store_failing: bool,
     /// The number of replies that told the head or failed to.
     pub head_reply_count: u64,
     /// The latest failure since the last success.

@@ -298,6 +298,7 @@ impl Archiver {
         self.is_head_request_pending = false;
         self.link.head_reply_count += 1;
         self.next_head_request = now + self.schedule.segment_interval;
+        self.link.is_store_failing = result.as_ref().is_err_and(ArchiveError::is_store_failure);
         let result = result.and_then(|head| self.check_head(head.as_deref()).map(|()| head));
         self.link.is_head_readable = result.is_ok();
         let head = match result {

@@ -201,6 +201,9 @@ impl ScanSource {
             ScanSource::Archive(reader) => {
                 let end = context.get_archive_end().min(context.recent_start);
                 match reader.failure.take() {
+                    Some(error) if error.is_store_failure() => {
+                        Err(describe_store_failure(position, error.to_string()))
+                    }
                     Some(error) => {
                         let end = match error {
                             ArchiveError::InvalidRange { end: range_end, .. } => end.min(range_end),
@@ -279,7 +282,10 @@ fn open_source(
         else {
             return Ok(ScanSource::WaitingForHead { head_reply_count });
         };
-        return Err(context.describe_archive_failure(position, cause));
+        return Err(match link.is_store_failing {
+            true => describe_store_failure(position, cause),
+            false => context.describe_archive_failure(position, cause),
+        });
     }
     let oldest = context.cursor_table.get_oldest_cursor();
     let oldest = oldest.filter(|cursor| cursor.order_point.position < context.recent_start);
@@ -289,6 +295,12 @@ fn open_source(
         context.source.open_column_reader(now, cursor, columns),
         cursor.order_point,
     ))
+}
+
+/// It names no earliest position, since a reader that continued there would skip history that exists.
+fn describe_store_failure(position: Position, message: String) -> TailFailure {
+    let positions = position..Position(position.0 + 1);
+    TailFailure { positions, kind: ErrorKind::Unavailable, message }
 }
 
 fn describe_discarded_history(positions: Range<Position>) -> TailFailure {

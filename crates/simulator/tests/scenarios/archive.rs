@@ -163,8 +163,8 @@ fn tail_reads_across_the_archive_and_the_log() {
         }
     }
     cluster.set_archive_link(replicas[0], UNREACHABLE);
-    let error = run_tail(&mut cluster, replicas[0], 0, Position(0)).error;
-    assert!(matches!(error, Some(ErrorKind::HistoryUnavailable { .. })), "{error:?}");
+    let TailState { position, error, .. } = run_tail(&mut cluster, replicas[0], 0, Position(0));
+    assert_eq!((position, error), (Position(0), Some(ErrorKind::Unavailable)));
 }
 
 #[test]
@@ -214,6 +214,25 @@ fn tail_of_a_damaged_block_fails_with_the_end_of_that_block() {
         error
     );
     assert_eq!(run_tail(&mut cluster, replicas[0], 0, earliest_position).error, None);
+}
+
+#[test]
+fn tail_names_no_earliest_position_while_the_store_is_unreachable() {
+    for is_head_known in [true, false] {
+        let (mut cluster, replicas) = start_loaded_cluster(HistoryPolicy::Archive);
+        cluster.run_for(HISTORY_DURATION);
+        if !is_head_known {
+            cluster.set_archive_link(replicas[0], UNREACHABLE);
+        }
+        cluster.restart_node(replicas[0]);
+        cluster.run_for(Duration::from_secs(1));
+        cluster.set_archive_link(replicas[0], UNREACHABLE);
+        let error = run_tail(&mut cluster, replicas[0], 0, Position(0)).error;
+        assert_eq!(error, Some(ErrorKind::Unavailable), "is_head_known={is_head_known}");
+        cluster.set_archive_link(replicas[0], ArchiveLink::default());
+        cluster.run_for(Duration::from_secs(2));
+        assert_eq!(run_tail(&mut cluster, replicas[0], 0, Position(0)).error, None);
+    }
 }
 
 #[test]
