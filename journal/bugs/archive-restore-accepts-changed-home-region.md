@@ -10,5 +10,8 @@
   would also refuse other members, which change no ID's lane.
 - **Test:** `changed_home_region_is_refused_by_the_batches_and_after_a_prune_by_the_record`.
 - **Cost:** one new object, and up to 16 hashes per scanned batch; not timed.
-- **Limits:** without the record, a rename passes if `issued-certificates.pem` is absent, and any change passes if 0.4.0 has pruned every batch of the affected banks.
+- **The first fix missed** a rename without the record and without `issued-certificates.pem`: batches show which lanes share a region, but not its name. `plan` now refuses then, unless all lanes have one region.
+  `checkpoint` and `prune` still record such a file, since a scheduler has no registry, and refusing would leave its archive without any record.
+- **What remains:** any change passes if 0.4.0 has pruned every batch of the affected banks, and nothing is recorded yet. A checkpoint has only keyed hashes of the IDs, which cannot be routed, and a
+  confirmation flag would repeat the cluster file. One `archive checkpoint` after the upgrade ends it. `archive_without_batches_or_a_record_accepts_one_order_of_the_home_regions` is expected to fail.
   `round_ms` and the members are not compared.

@@ -7,4 +7,5 @@
   their key and the newest checkpoint with it, and refuse if nothing confirms a key.
 - **Rejected:** a check value in each segment: replicas write those, and do not have the key.
 - **Test:** `checkpoint_and_prune_require_the_confirmed_key_of_a_cluster_id_without_a_check_value`.
-- **Cost:** the first checkpoint of such a cluster needs two copies of the key, or a running lane node. `verify` has no key, and does not check it.
+- **Cost:** the first checkpoint of such a cluster needs two copies of the key, or a running lane node.
+- **`verify`** called such an archive valid. It now compares the newest checkpoint that it has reached with the record, or else with most copies beside its cluster file, in the same test. With neither it cannot check the key.

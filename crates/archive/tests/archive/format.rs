@@ -1,5 +1,6 @@
-//! The bytes of a block, a segment and a checkpoint, as `docs/storage.md` describes them.
+//! The bytes of a block, a segment, a checkpoint and a setting, as `docs/storage.md` describes them.
 
+use lanecast_archive::object_store::ObjectStoreExt;
 use lanecast_archive::*;
 use lanecast_protocol::*;
 
@@ -105,4 +106,34 @@ fn checkpoint_keeps_its_bytes() {
     let fields = object[..object.len() - 32].strip_prefix(&header[..]).unwrap();
     assert_eq!(hex::encode(fields), expected.replace(' ', ""));
     assert_eq!(Checkpoint::decode(cluster_id, object), Ok(checkpoint));
+}
+
+#[tokio::test]
+async fn settings_have_the_documented_names_and_bytes() {
+    let store = std::sync::Arc::new(object_store::memory::InMemory::new());
+    let archive = Archive::from_store(store.clone());
+    for (setting, name, value, value_hex) in [
+        (FixedSetting::HomeRegions, "home-regions", "east,west", "656173742c77657374"),
+        (
+            FixedSetting::KeyCheck,
+            "key-check",
+            "00000000000000ff",
+            "30303030303030303030303030306666",
+        ),
+    ] {
+        let fields =
+            format!("4c43415243534554 01000000 07070707070707070707070707070707 {value_hex}");
+        let mut expected = hex::decode(fields.replace(' ', "")).unwrap();
+        expected.extend(*blake3::hash(&expected).as_bytes());
+        let path = format!("checkpoints/settings/{name}").into();
+        for written in [value, "later"] {
+            archive.record_setting(CLUSTER_ID, setting, written).await.unwrap();
+            assert_eq!(store.get(&path).await.unwrap().bytes().await.unwrap(), expected);
+        }
+        assert_eq!(archive.read_setting(CLUSTER_ID, setting).await.unwrap().unwrap(), value);
+        archive.read_setting(ClusterId([8; 16]), setting).await.unwrap_err();
+        expected[28] ^= 1;
+        store.put(&path, expected.into()).await.unwrap();
+        archive.read_setting(CLUSTER_ID, setting).await.unwrap_err();
+    }
 }

@@ -10,10 +10,11 @@ use lanecast_archive::{
 };
 use lanecast_ledger::Ledger;
 use lanecast_protocol::{ClusterId, Position};
-use lanecast_transport::load_cluster_config;
+use lanecast_transport::{ClusterDirectory, load_cluster_config};
 use serde::Serialize;
 
 use super::archive_progress::{build_progress_bar, build_reader_runtime};
+use super::operator::archive::key_check::find_checkpoint_key_mismatch;
 use super::output::{Format, escape_message, ignore_closed_pipe, write_json_line};
 
 #[derive(clap::Args)]
@@ -53,47 +54,60 @@ struct Report {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let config = arguments.cluster.map(load_cluster_config).transpose()?;
+    let config = arguments.cluster.as_ref().map(load_cluster_config).transpose()?;
     let url =
         (arguments.archive).or_else(|| config.as_ref()?.retention.archive_url.clone()).context(
             "the cluster file has no retention.archive_url; give the archive as an argument",
         )?;
     let options = VerifyOptions {
-        cluster_id: config.map(|config| config.cluster_id),
+        cluster_id: config.as_ref().map(|config| config.cluster_id),
         end_position: arguments.to.map(|to| Position(to.saturating_add(1))),
         from_checkpoint: arguments.from_checkpoint,
     };
     let mut ledger = Ledger::default();
-    let verification = match replay_archive(&url, options, &mut ledger)? {
+    let (archive, runtime) = (Archive::open(&url, list_variables())?, build_reader_runtime()?);
+    let verification = match runtime.block_on(replay_archive(&archive, options, &mut ledger)) {
         Err(
             error @ (ArchiveError::InvalidSegment { .. }
             | ArchiveError::InvalidCheckpoint { .. }
             | ArchiveError::InvalidRange { .. }
             | ArchiveError::PositionNotArchived { .. }),
-        ) => {
-            eprintln!("error: {}", escape_message(&error.to_string()));
-            return Ok(ExitCode::FAILURE);
-        }
+        ) => return Ok(report_invalid_archive(&error.to_string())),
         result => result?,
     };
+    let directory = arguments.cluster.as_deref().map(ClusterDirectory::from_config_path);
+    let operator_files = config.as_deref().zip(directory);
+    let mismatch = find_checkpoint_key_mismatch(
+        &archive,
+        verification.cluster_id,
+        verification.position,
+        operator_files,
+    );
+    if let Some(message) = runtime.block_on(mismatch)? {
+        return Ok(report_invalid_archive(&message));
+    }
     if let Some(path) = arguments.balances {
         write_balances(&ledger, &path).with_context(|| format!("cannot write {path:?}"))?;
     }
     ignore_closed_pipe(print_report(&build_report(verification, &ledger), arguments.format))
 }
 
-fn replay_archive(
-    url: &str,
+fn report_invalid_archive(message: &str) -> ExitCode {
+    eprintln!("error: {}", escape_message(message));
+    ExitCode::FAILURE
+}
+
+async fn replay_archive(
+    archive: &Archive,
     options: VerifyOptions,
     ledger: &mut Ledger,
-) -> anyhow::Result<Result<Verification, ArchiveError>> {
-    let archive = Archive::open(url, list_variables())?;
-    let (runtime, bar) = (build_reader_runtime()?, build_progress_bar());
+) -> Result<Verification, ArchiveError> {
+    let bar = build_progress_bar();
     let report_progress = |position: Position, end: Option<Position>| {
         bar.set_length(end.unwrap_or(position).0);
         bar.set_position(position.0);
     };
-    Ok(runtime.block_on(verify_archive(&archive, options, ledger, report_progress)))
+    verify_archive(archive, options, ledger, report_progress).await
 }
 
 fn write_balances(ledger: &Ledger, path: &Path) -> anyhow::Result<()> {

@@ -27,6 +27,7 @@ pub struct RouteCheck<'a> {
     routers: HashMap<ClientId, Vec<LaneRouter>>,
     /// That of the last restore from the archive, with which an earlier release may have changed the home regions.
     first_position: Position,
+    has_registry: bool,
     is_recorded: bool,
 }
 
@@ -40,7 +41,8 @@ impl<'a> RouteCheck<'a> {
             .map(|client| (client.client_id, vec![config.build_lane_router(client)]));
         let restore = config.restores.iter().rfind(|restore| restore.archive_segment.is_some());
         let first_position = restore.map_or(Position(0), |restore| restore.first_position);
-        RouteCheck { config, routers: routers.collect(), first_position, is_recorded: false }
+        let (routers, has_registry) = (routers.collect(), registry.is_some());
+        RouteCheck { config, routers, first_position, has_registry, is_recorded: false }
     }
 
     /// Compares the recorded home regions, or without them a sample of the blocks through `head`.
@@ -57,6 +59,21 @@ impl<'a> RouteCheck<'a> {
             SETTING.get_name()
         );
         self.is_recorded = true;
+        Ok(())
+    }
+
+    /// Fails if a renamed region would have passed [`RouteCheck::check_archive`]: the batches show which lanes share a
+    /// region, but only the record or the clients' certificates have its name.
+    pub fn require_region_names(&self) -> Result<()> {
+        let lanes = &self.config.lanes;
+        let has_one_region = lanes.iter().all(|lane| lane.home_region == lanes[0].home_region);
+        ensure!(
+            self.is_recorded || self.has_registry || has_one_region,
+            "lanes[].home_region cannot be checked: the archive lacks {}, and issued-certificates.pem \
+             is not readable beside the cluster file. Put back that file, or concatenate the banks' \
+             certificate.pem files into it",
+            SETTING.get_name()
+        );
         Ok(())
     }
 
@@ -129,4 +146,34 @@ impl<'a> RouteCheck<'a> {
 fn is_timer(transaction: Transaction<'_>) -> bool {
     transaction.client_id == ClientId::OPERATOR
         && transaction.payload.starts_with(&[TIMER_PAYLOAD_TAG])
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_archive::SegmentContents;
+    use lanecast_protocol::LaneConfig;
+
+    use super::*;
+
+    /// The archive has neither a block nor the record, as after a prune of 0.4.0.
+    #[tokio::test]
+    #[should_panic(expected = "accepted_count=2")]
+    async fn archive_without_batches_or_a_record_accepts_one_order_of_the_home_regions() {
+        let (archive, mut accepted_count) = (Archive::new_in_memory(), 0);
+        for regions in [["east", "west"], ["west", "east"]] {
+            let lanes = regions.map(|region| LaneConfig {
+                home_region: region.to_owned(),
+                members: Vec::new(),
+                moves: Vec::new(),
+            });
+            let config = ClusterConfig { lanes: lanes.into(), ..Default::default() };
+            let mut contents = SegmentContents::default();
+            contents.end.entries.resize(2, Default::default());
+            let head = Arc::new(Segment::new(config.cluster_id, None, contents));
+            let mut routes = RouteCheck::new(&config, Some(Registry { certificates: Vec::new() }));
+            let result = routes.check_archive(&archive, &head).await;
+            accepted_count += usize::from(result.and(routes.require_region_names()).is_ok());
+        }
+        assert!(accepted_count <= 1, "accepted_count={accepted_count}");
+    }
 }

@@ -1,7 +1,7 @@
 //! `lanecast archive`: writes checkpoints, and prunes the history before one. No node takes part.
 
 mod checkpoint;
-mod key_check;
+pub(crate) mod key_check;
 pub(super) mod lane_routes;
 mod prune_bound;
 

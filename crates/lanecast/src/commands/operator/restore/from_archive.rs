@@ -35,6 +35,7 @@ pub async fn plan_restore(
     let head = read_quiet_head(&epoch, archive).await.context("nothing was changed")?;
     let mut routes = RouteCheck::new(config, epoch.files.flags.load_registry().ok());
     routes.check_archive(archive, &head).await.context("nothing was changed")?;
+    routes.require_region_names().context("nothing was changed")?;
     let (head_end, generation_id) = (head.get_end_position(), draw_generation_id());
     let end = last_position.map_or(head_end, |position| Position(position.saturating_add(1)));
     ensure!(
