@@ -23,6 +23,7 @@ the rest when it has 7/4 as many, which is where its hash table would double. Th
 
 **What remains.** No bounded state can refuse every earlier number. A late post still finds a later hold if the payer reuses the number after about 8 million other holds have lapsed, or 1 million have been settled. The shard's hash has no key, so a payer
 can force that with 2,048 lapsed holds whose numbers it has searched for. Holds that ended before the activation are not remembered.
+`late_post_finds_no_later_hold_after_many_others_have_ended` is expected to fail, with 448 posted holds in one shard.
 
 ## The exchange
 

@@ -33,3 +33,7 @@ The last two are near the default `look_ups_per_s`, of which they need 6 and 68 
 
 An ID with a wrong character is an unused ID like any other, and so is another bank's bare ID. The same holds for a similar ID that is still on its way to the leader, that has expired, or whose date is
 more than 31 days from both the given one and today. The answer names the ID that was used up, and the command's summary names the client.
+The bare `TxId` of a transfer that 0.4.0 settled under its `UETR` has no claim, and is not found either.
+
+The manual and the interfaces' texts therefore promise only that this client never posts under this exact ID. `mistyped_id_of_a_posted_transaction_is_not_cancelled` and
+`id_that_is_posted_with_a_distant_date_is_not_cancelled` are expected to fail. Refusing beside an expired similar ID was rejected by reasoning: with a retention below 31 days, every dated ID has one.

@@ -9,3 +9,4 @@
 - **Cost:** a lane that has lost its majority orders again without a member only once two replicas run. Results needed that already.
 - **What remains:** the loss needs a proof that returns with the disk, the absence of every other holder, and two replicas that have not stored the entry. Such a node cannot be told from one that has merely restarted,
   and waiting for the absent member would give up the promise that a majority suffices. The fault model still excludes it.
+  `rolled_back_disk_that_counts_as_proven_elects_nobody_beside_two_outdated_regions` is expected to fail.

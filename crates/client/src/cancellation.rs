@@ -36,8 +36,8 @@ fn build_error(kind: ErrorKind, index: usize, cause: impl std::fmt::Display) -> 
 
 impl Client {
     /// Submits [`Operation::Cancel`] under each of `ids` that is not ordered, and returns the statuses of
-    /// all. `reader` must be of the same client. `Final` has the original result, or `cancelled` if the ID is
-    /// never paid. Repeat the call for each ID that has no result and is not `Expired`.
+    /// all. `reader` must be of the same client. `Final` has the original result, or `cancelled` if this client
+    /// never posts under that exact ID. Repeat the call for each ID that has no result and is not `Expired`.
     ///
     /// Fails with [`ErrorKind::Invalid`], and cancels nothing, if an ID is unused and a
     /// [similar one](SimilarIdSearch) is posted.

@@ -66,7 +66,7 @@ enum Command {
     Export(commands::export::Arguments),
     /// Report what became of transaction IDs.
     Lookup(commands::lookup::Arguments),
-    /// Make the outcomes of transaction IDs final: each keeps its result, or is never paid.
+    /// Make the outcomes of transaction IDs final: each keeps its result, or this client never posts under it.
     Cancel(commands::lookup::Arguments),
     /// Read account balances.
     Balance(commands::balance::Arguments),

@@ -7,6 +7,8 @@ mod mock_cluster;
 mod cancellation;
 #[path = "client_commands/decimal_places.rs"]
 mod decimal_places;
+#[path = "client_commands/unsearched_ids.rs"]
+mod unsearched_ids;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::fd::OwnedFd;
@@ -140,6 +142,15 @@ impl SerialOrder {
     }
 }
 
+fn start_nodes(cluster: &MockCluster, order: &Arc<Mutex<SerialOrder>>) -> [MockNode; 2] {
+    [Role::Gateway, Role::Replica].map(|role| {
+        let order = order.clone();
+        cluster.start_node(role, 0, move |client_id, request| {
+            vec![order.lock().unwrap().answer_request(client_id, request)]
+        })
+    })
+}
+
 struct Fixture {
     _nodes: [MockNode; 2],
     cluster: MockCluster,
@@ -151,12 +162,7 @@ impl Fixture {
     fn start() -> Fixture {
         let cluster = MockCluster::new(2);
         let order = Arc::new(Mutex::new(SerialOrder::default()));
-        let _nodes = [Role::Gateway, Role::Replica].map(|role| {
-            let order = order.clone();
-            cluster.start_node(role, 0, move |client_id, request| {
-                vec![order.lock().unwrap().answer_request(client_id, request)]
-            })
-        });
+        let _nodes = start_nodes(&cluster, &order);
         let fixture = Fixture { _nodes, cluster, order };
         let output = fixture.run_command("submit", OPENING);
         assert_eq!(read_stdout(&output, 0), "\"open\" ordered at position 0: posted\n");

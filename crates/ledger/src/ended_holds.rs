@@ -72,7 +72,41 @@ impl EndedHolds {
 
 #[cfg(test)]
 mod tests {
+    use lanecast_protocol::{
+        Batch, ClientId, CommitTime, Position, RuleVersion, StateMachine, Transaction,
+    };
+
     use super::*;
+    use crate::{Ledger, Operation, get_result_name};
+
+    #[test]
+    #[should_panic(expected = "a late post applies to a later hold")]
+    fn late_post_finds_no_later_hold_after_many_others_have_ended() {
+        let mut ledger = Ledger::default();
+        ledger.set_rule_version(RuleVersion(3));
+        ledger.set_commit_time(CommitTime::from_unix_ms(1_800_000_000_000).unwrap());
+        let mut is_posted = |client_id, operation: Operation| {
+            let (mut payload, mut results) = (Vec::new(), Vec::new());
+            operation.encode(&[], &mut payload);
+            let batch = Batch::from_iter([Transaction { client_id, id: b"id", payload: &payload }]);
+            ledger.apply_batch(Position(0), &batch, &mut results);
+            get_result_name(results[0]) == "posted"
+        };
+        let (owner, debit, credit) = (ClientId(1), AccountId(1), AccountId(2));
+        let opening =
+            Operation::OpenAccounts { first: debit, count: 2, owner, overdraft_limit: 999 };
+        assert!(is_posted(ClientId::OPERATOR, opening));
+        let build_reserve =
+            |hold| Operation::Reserve { debit, credit, amount: 1, hold, timeout_ms: 99 };
+        let build_post = |hold| Operation::Post { debit, credit, amount: 1, hold };
+        let ids = (1..).filter(|&id| compute_shard_index([debit.0, id]) == 0).map(HoldId);
+        let ids = Vec::from_iter(ids.take(HoldEnd::Settled.get_record_count_max()));
+        for &id in &ids {
+            assert!(is_posted(owner, build_reserve(id)) && is_posted(owner, build_post(id)));
+        }
+        is_posted(owner, build_reserve(ids[0]));
+        assert!(!is_posted(owner, build_post(ids[0])), "a late post applies to a later hold");
+    }
 
     #[test]
     fn shard_keeps_its_newest_numbers_and_posts_displace_no_lapsed_hold() {

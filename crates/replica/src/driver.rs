@@ -252,10 +252,14 @@ struct ReplicaExecutor {
     directory: PathBuf,
 }
 
+/// Once the cluster has left the version of 0.4.0, no node returns to that or an earlier release.
+fn excludes_earlier_releases(version: ClusterVersion) -> bool {
+    version > ClusterVersion::FIRST
+}
+
 impl ReplicaExecutor {
-    /// Once the cluster has left the version of 0.4.0, no node returns to that or an earlier release.
     fn exclude_earlier_releases(&mut self, version: ClusterVersion) {
-        if version > ClusterVersion::FIRST
+        if excludes_earlier_releases(version)
             && std::mem::take(&mut self.is_identity_unchecked)
             && let Err(error) = raise_identity_version(&SystemDisk, &self.options.data_directory)
         {
@@ -383,5 +387,17 @@ impl ReplicaHost for StepHost<'_> {
         if self.is_on_bus_thread {
             self.bus.send(outbox);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// At the first cluster version, the ledger may have rule version 2, whose snapshots 0.3.0 takes for damaged ones.
+    #[test]
+    #[should_panic(expected = "0.3.0 opens the directory")]
+    fn directory_with_the_rules_of_0_4_0_excludes_0_3_0() {
+        assert!(excludes_earlier_releases(ClusterVersion::FIRST), "0.3.0 opens the directory");
     }
 }

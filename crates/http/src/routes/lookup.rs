@@ -97,7 +97,7 @@ pub(super) async fn look_up_transactions(
 /// Submits the operation `cancel` under each ID that is not ordered. Repeat the request for each that is neither
 /// `final` with a `result` nor `expired`. An unused ID that is posted with another date or spelling gets 400.
 #[utoipa::path(post, path = "/v1/cancellations", request_body = LookUp, responses(
-    (status = 200, body = LookUpAnswers, description = "`final` has the original `result`, or `cancelled` if the ID is never paid."),
+    (status = 200, body = LookUpAnswers, description = "`final` has the original `result`, or `cancelled` if the caller never posts under that exact ID."),
     (status = "default", body = ErrorBody, description = "The request has failed. Some IDs may be cancelled."),
 ))]
 pub(super) async fn cancel_transactions(

@@ -105,16 +105,24 @@ fn disk_rolled_back_in_place_elects_nobody_while_the_replicas_start_late() {
 /// A false confirmation stands for a proof that has returned together with the disk.
 #[test]
 fn rolled_back_disk_that_counts_as_proven_elects_nobody_beside_one_outdated_replica() {
-    [3, 6].into_iter().for_each(check_rollback_beside_outdated_region);
+    check_rollback_beside_outdated_replicas(3, &[2]);
+    check_rollback_beside_outdated_replicas(6, &[2, 5]);
 }
 
-fn check_rollback_beside_outdated_region(replica_count: usize) {
+/// The replicas 0 and 3 of one region and 4 of another confirm the result.
+#[test]
+#[should_panic(expected = "was elected")]
+fn rolled_back_disk_that_counts_as_proven_elects_nobody_beside_two_outdated_regions() {
+    check_rollback_beside_outdated_replicas(6, &[1, 2, 5]);
+}
+
+fn check_rollback_beside_outdated_replicas(replica_count: usize, outdated_indexes: &[usize]) {
     let topology = Topology { replica_count, ..build_single_lane_topology() };
     let mut cluster = Cluster::start(separate_roles(topology), 1);
     let ([_, lagging, holder], replicas) =
         (get_members(&cluster), cluster.list_nodes_with_role(Role::Replica));
     cluster.crash_node(lagging);
-    let outdated_replicas = Vec::from_iter(replicas.iter().copied().skip(2).step_by(3));
+    let outdated_replicas = Vec::from_iter(outdated_indexes.iter().map(|&index| replicas[index]));
     outdated_replicas.iter().for_each(|&replica| cluster.crash_node(replica));
     cluster.run_for(Duration::from_millis(200));
     let snapshot = cluster.take_disk_snapshot(holder);

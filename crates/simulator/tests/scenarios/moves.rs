@@ -305,6 +305,35 @@ fn former_member_with_ids_under_a_wrong_key_compares_them_when_it_returns() {
     }
 }
 
+/// The index is as 0.3.0 or 0.4.0 leaves it after the lane has returned to the node.
+#[test]
+#[should_panic(expected = "violation of P3")]
+fn member_with_a_check_value_and_ids_under_a_wrong_key_compares_them() {
+    let mut cluster = start_cluster(HistoryPolicy::Discard);
+    let members @ [member, ..] = get_members(&cluster);
+    wait_until_trimmed(&mut cluster, &members);
+    cluster.wait_for_id_flush();
+    cluster.rehash_ids(member, LANE, Position(100), true);
+    assert_ids_survive(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "violation of P3")]
+fn comparison_finds_an_id_that_only_a_former_member_has() {
+    let mut cluster = start_cluster(HistoryPolicy::Discard);
+    let members @ [former, ..] = get_members(&cluster);
+    wait_until_trimmed(&mut cluster, &members);
+    start_move(&mut cluster, former);
+    wait_until_moved(&mut cluster, former);
+    cluster.wait_for_id_flush();
+    cluster.crash_node(former);
+    let members = get_members(&cluster);
+    members.into_iter().for_each(|member| cluster.rehash_ids(member, LANE, Position(100), false));
+    members.into_iter().for_each(|member| cluster.start_node(member));
+    cluster.run_for(5 * SECOND);
+    assert_ids_survive(&mut cluster);
+}
+
 #[test]
 fn node_keeps_trimming_after_it_has_left_a_lane() {
     let mut cluster = start_lanes(HistoryPolicy::Discard, 2);

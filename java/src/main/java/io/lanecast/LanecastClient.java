@@ -104,7 +104,8 @@ public final class LanecastClient implements AutoCloseable {
 
     /**
      * Cancels each of at most 10,000 IDs that was not ordered, and then looks all up. The result {@code cancelled}
-     * means that the ID is never paid. Repeat the call for an ID that has no result and is not {@code expired}.
+     * means that this client never posts under that exact ID. Repeat the call for an ID that has no result and is not
+     * {@code expired}.
      *
      * @throws LanecastException if an ID is unused, but posted with another date or spelling
      */
