@@ -1,6 +1,9 @@
 //! One payment has one identity, whichever release, map and references submit it.
 
+use lanecast_protocol::HistoryPolicy;
+
 use super::*;
+use crate::archive::{build_retention, trim_first_positions};
 
 const UETR: &str = "<UETR>7a1c9d52-0b3e-4f68-8a14-2d5e6f708192</UETR>";
 /// The transactions that release 0.4.0 submits for the example.
@@ -83,5 +86,38 @@ async fn settled_transfer_stays_settled_and_is_not_paid_again() {
         order.balances.contains(&(21, 250)) && order.balances.contains(&(20, 1)),
         "{:?}",
         order.balances
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
+async fn resend_is_neither_paid_nor_rejected_after_its_history_is_discarded() {
+    let mut cluster = TestCluster::start_with_options(|options| {
+        options.retention = build_retention(HistoryPolicy::Discard, "");
+        options.retention.archive_url = None;
+    })
+    .await;
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("a.csv"), ACCOUNTS).unwrap();
+    let submit_message = async |cluster: &TestCluster, message: &str, exit_code| {
+        fs::write(directory.path().join("a.xml"), message).unwrap();
+        let mut command = cluster.build_command("submit a.xml --client bank-1 --account-map a.csv");
+        run_command(command.current_dir(&directory), exit_code).await.0
+    };
+    let with_uetr = PAYMENTS.replace("</TxId>", &format!("</TxId>{UETR}"));
+    submit_message(&cluster, &with_uetr, 0).await;
+    trim_first_positions(&cluster).await;
+    // A replica serves recent positions from its memory.
+    cluster.restart_all_processes().await;
+
+    assert_eq!(
+        find_texts(&submit_message(&cluster, &with_uetr, 0).await, "TxSts"),
+        ["ACSC", "RJCT"]
+    );
+    let report = submit_message(&cluster, PAYMENTS, 1).await;
+    assert_eq!(find_texts(&report, "TxSts"), ["PDNG", "RJCT"]);
+    assert!(
+        find_texts(&report, "AddtlInf").concat().contains("no longer in the history"),
+        "{report}"
     );
 }
