@@ -62,3 +62,11 @@ A transfer takes one claim per reference, of about 200 bytes, and one lookup for
 
 Peak memory for 200,000 transfers rose from at most 202 MiB to 272 MiB. The repeated run probably suffers because gateways charge more for an ID that is over 6 s old, which the shorter run before never reached; that was not confirmed.
 The first version of the parser took 5 s for `--check`, over half of it in comparisons with an empty prefix.
+
+## Refusals that remain
+
+A model testing the claims found these. Neither pays twice, and neither has a test.
+
+- After `cancel pay-1`, a late pacs.008 with that `TxId` is `RJCT` and leaves a claim. The search for similar IDs counts that claim, so `lookup` and `cancel` of `pay-1` answer `invalid`. 0.4.0 answered `cancelled`.
+- With discarded history, a claim has no payload to compare, and counts as ambiguous. `lookup --file` of the unchanged file then has no status, although `submit` and `cancel` give it. If the settled transfer had only an
+  `InstrId`, another payment of that day with that `InstrId` stays `PDNG`.

@@ -252,6 +252,7 @@ mod tests {
                 old_results.add_attempt(position, attempt, &mut sessions);
             }
             let (last, mut now) = (Position(attempt_count as u64 - 1), Timestamp(0));
+            let mut asked_replicas = Vec::new();
             while old_results.attempts.contains_key(&last) {
                 now = now + RETRY_INTERVAL;
                 let step_count = 8 * attempt_count.div_ceil(REQUEST_POSITION_COUNT_MAX) + 8;
@@ -271,6 +272,7 @@ mod tests {
                     else {
                         panic!("{message:?}")
                     };
+                    asked_replicas.push(replica);
                     let is_known = replica == replicas[3] && positions.contains(&last);
                     let result = is_known.then_some((last, ResultCode::SUCCESS, None));
                     if replica != replicas[2] {
@@ -278,6 +280,7 @@ mod tests {
                     }
                 }
             }
+            assert!(replicas.iter().all(|replica| asked_replicas.contains(replica)));
         }
     }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Flow;
 import java.util.concurrent.Future;
+import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -21,6 +22,7 @@ import java.util.concurrent.atomic.AtomicReference;
 final class Exchange {
     /** A node answers within 12 s, also if it is cut off from the cluster. */
     static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
+    private static final byte[] WITHDRAWN_BODY = new byte[0];
     private static final ExecutorService THREADS = Executors.newCachedThreadPool(task -> {
         var thread = new Thread(task, "lanecast-request");
         thread.setDaemon(true);
@@ -35,7 +37,7 @@ final class Exchange {
     /** Whether a response that has started is read to its end, which on a slow link no retry would reach. */
     boolean mayFinishAfterDeadline;
     private final HttpRequest.Builder request;
-    /** The request's body, until the HTTP client takes it. */
+    /** The request's body or {@link #WITHDRAWN_BODY}, until the HTTP client takes it. */
     private final AtomicReference<byte[]> unsentBody;
     private final ByteArrayOutputStream responseBody = new ByteArrayOutputStream();
     private volatile HttpResponse.ResponseInfo responseInfo;
@@ -91,7 +93,7 @@ final class Exchange {
 
     /** Ensures that no byte of the body is sent from now on, and returns true, unless some may have been sent. */
     boolean withdrawBody() {
-        return unsentBody.getAndSet(null) != null;
+        return unsentBody.getAndUpdate(body -> body == null ? null : WITHDRAWN_BODY) != null;
     }
 
     /** Returns when a part of either body was last transferred. */
@@ -114,10 +116,17 @@ final class Exchange {
     }
 
     /** The HTTP client calls this once it has a connection, and asks for each buffer when its socket has room. */
-    private void publishBody(Flow.Subscriber<? super ByteBuffer> subscriber, int byteCount) {
-        byte[] body = unsentBody.getAndSet(null);
+    void publishBody(Flow.Subscriber<? super ByteBuffer> subscriber, int byteCount) {
+        byte[] body = unsentBody.getAndUpdate(value -> value == WITHDRAWN_BODY ? value : null);
+        if (body == null) {
+            // With jdk.httpclient.enableAllMethodRetry, a refusal of the second request would hide the first.
+            var publisher = new SubmissionPublisher<ByteBuffer>(Runnable::run, 1);
+            publisher.closeExceptionally(new IOException("the connection closed after the body was sent"));
+            publisher.subscribe(subscriber);
+            return;
+        }
         // The node refuses zeros in place of a withdrawn body, and keeps the connection.
-        byte[] bytes = body == null ? new byte[byteCount] : body;
+        byte[] bytes = body == WITHDRAWN_BODY ? new byte[byteCount] : body;
         HttpRequest.BodyPublishers.ofByteArray(bytes).subscribe(new Flow.Subscriber<>() {
             @Override
             public void onSubscribe(Flow.Subscription subscription) {
