@@ -72,7 +72,10 @@ class LocalCluster:
 
     def allocate_address(self) -> str:
         for port in self._ports:
-            with suppress(OSError), socket.create_server((self._host, port)):
+            # The probe never listens, so a child's duplicate of it cannot exclude the node.
+            with suppress(OSError), socket.socket() as probe:
+                probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                probe.bind((self._host, port))
                 return f"{self._host}:{port}"
         raise OSError(f"no free port on host={self._host}")
 

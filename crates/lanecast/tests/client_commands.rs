@@ -11,6 +11,7 @@ mod decimal_places;
 mod unsearched_ids;
 
 use std::io::{BufRead, BufReader, Read, Write};
+use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -20,6 +21,7 @@ use std::sync::{Arc, Mutex};
 use lanecast_ledger::{Ledger, StatementBatchQuery, StatementPage, StatementQuery};
 use lanecast_protocol::*;
 use mock_cluster::{MockCluster, MockNode};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde_json::{Value, json};
 
 const OPENING: &str = r#"{"transaction_id":"open","operation":"open_accounts","first":1,"count":2,"owner":1,"overdraft_limit":100}"#;
@@ -224,6 +226,23 @@ impl Fixture {
     }
 }
 
+/// Waits until clients have closed their connections to the stopped gateway. Its own ends stay open while
+/// another test's child process, before its `exec`, holds duplicates of them.
+fn wait_until_disconnected(cluster: &MockCluster) {
+    let node = cluster.config.rank_endpoints(Role::Gateway, "east", 0)[0].node;
+    let address: SocketAddr = cluster.config.find_node(node).unwrap().address.parse().unwrap();
+    // The remote address, and the states ESTABLISHED and CLOSE_WAIT.
+    let patterns = ["01", "08"].map(|state| format!(" 0100007F:{:04X} {state} ", address.port()));
+    for _ in 0..3000 {
+        let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        if !patterns.iter().any(|pattern| sockets.contains(pattern)) {
+            return;
+        }
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    panic!("a client is still connected to address={address}");
+}
+
 fn format_transfer(id: &str, amount: u64) -> String {
     let object = json!({"transaction_id": id, "operation": "transfer", "debit": 1, "credit": 2,
         "amount": amount, "memo": "\u{1b}[2J"});
@@ -287,6 +306,8 @@ fn submit_sends_no_row_to_a_cluster_that_was_restored_meanwhile() {
     assert!(lines.next().unwrap().unwrap().ends_with("posted"));
     let Fixture { _nodes: nodes, mut cluster, order } = fixture;
     drop(nodes);
+    // A row that is sent before the command notices the disconnect is `unknown`.
+    wait_until_disconnected(&cluster);
     cluster.add_restore();
     let _gateway = cluster.start_node(Role::Gateway, 0, move |client_id, request| {
         vec![order.lock().unwrap().answer_request(client_id, request)]
@@ -390,6 +411,8 @@ fn export_fails_if_its_output_is_closed() {
     let fixture = Fixture::start();
     let (reader, writer) = std::io::pipe().unwrap();
     drop(reader);
+    // Another test's child process holds the reader until its `exec`. Then the writer has `POLLERR`.
+    poll(&mut [PollFd::new(&writer, PollFlags::empty())], None).unwrap();
     read_stdout(&fixture.build_command("export").stdout(writer).output().unwrap(), 2);
 }
 
@@ -482,7 +505,6 @@ fn rows_are_not_written_to_a_descriptor_that_is_closed_or_read_only() {
 /// The rows exceed the buffer of each stream, which is non-blocking and read only once it is full.
 #[test]
 fn rows_reach_an_inherited_pipe_socket_or_terminal() {
-    use rustix::event::{PollFd, PollFlags, Timespec, poll};
     use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 
     let open_streams = || -> [(OwnedFd, OwnedFd); 3] {

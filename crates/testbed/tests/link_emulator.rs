@@ -9,6 +9,7 @@ use lanecast_protocol::{
     CLUSTER_FORMAT_VERSION, ClusterConfig, ClusterId, NodeConfig, NodeId, ProxyConfig, ProxyScope,
     Role, Settings,
 };
+use lanecast_testbed::cluster::PortReservation;
 use lanecast_testbed::link_emulator::{
     Command, EmulatorOptions, IsolationTarget, LinkEmulator, Reply,
 };
@@ -56,14 +57,17 @@ struct Network {
     emulator: LinkEmulator,
     /// One per element of `NODES`.
     listeners: Vec<TcpListener>,
+    _ports: PortReservation,
 }
 
 impl Network {
     fn start(jitter: Duration) -> Network {
-        let listeners = NODES.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
+        let (_ports, addresses) = PortReservation::allocate(NODES.len()).unwrap();
+        let listeners =
+            Vec::from_iter(addresses.iter().map(|address| TcpListener::bind(address).unwrap()));
         let config = build_config("127.0.0.1:0", &listeners);
         let emulator = LinkEmulator::start(&config, EmulatorOptions { jitter, seed: 1 }).unwrap();
-        Network { emulator, listeners: listeners.into() }
+        Network { emulator, listeners, _ports }
     }
 
     fn get_listener(&self, node: Host) -> &TcpListener {

@@ -4,7 +4,6 @@
 //! Usage: `cargo run --release -p lanecast-transport --example measure_bus`.
 
 use std::error::Error;
-use std::net::TcpListener;
 
 use lanecast_protocol::{
     Batch, ClientId, Endpoint, Generation, GenerationState, LaneMessage, NodeMessage, Outbox, Role,
@@ -13,6 +12,7 @@ use lanecast_protocol::{
 use lanecast_setup::{InitOptions, initialize_cluster};
 use lanecast_transport::{Bus, ClusterDirectory, NodeCredentials, NodeNetwork};
 use rustix::time::{ClockId, clock_gettime};
+use tokio::net::TcpSocket;
 
 const ITERATION_COUNT: usize = 10_000;
 
@@ -28,7 +28,11 @@ fn read_cpu_time_ns() -> f64 {
 async fn main() -> Result<(), Box<dyn Error>> {
     let root = tempfile::tempdir()?;
     let directory = ClusterDirectory::new(&root);
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+    // A bound socket that does not listen keeps the port for the node.
+    let reservation = TcpSocket::new_v4()?;
+    reservation.set_reuseaddr(true)?;
+    reservation.bind(([127, 0, 0, 1], 0).into())?;
+    let address = reservation.local_addr()?.to_string();
     let options = InitOptions {
         lane_node_count: 1,
         replica_count: 0,

@@ -43,6 +43,6 @@ pub use listener::{NodeNetwork, accept_connections};
 pub use reload::{AdoptedFileWriter, ClusterFileState, Reloader};
 pub use view::{NodeView, NodeWatch};
 pub use wire::{
-    bind_listener, connect_socket, get_open_file_limit, install_fork_handlers,
+    ListenerGuard, bind_listener, connect_socket, get_open_file_limit, install_fork_handlers,
     raise_open_file_limit, set_user_timeout,
 };

@@ -22,8 +22,8 @@ use crate::hello::{HelloReply, Source, build_generation_error, verify_generation
 use crate::peer_changes::PeerChanges;
 use crate::view::ViewPublisher;
 use crate::wire::{
-    Connection, FrameQueue, TlsSession, bind_listener, enlarge_receive_buffer, get_open_file_limit,
-    raise_open_file_limit, set_user_timeout,
+    Connection, FrameQueue, ListenerGuard, TlsSession, bind_listener, enlarge_receive_buffer,
+    get_open_file_limit, raise_open_file_limit, set_user_timeout,
 };
 use crate::wire_version::VersionOffer;
 use crate::{BusHandle, ConnectError, NodeCredentials, NodeView, NodeWatch, ReadError, SetupError};
@@ -115,7 +115,9 @@ fn spawn_accept_thread(
     stop_receiver: oneshot::Receiver<()>,
 ) -> io::Result<thread::JoinHandle<()>> {
     let listener = bind_listener(address)?;
+    let guard = ListenerGuard(listener.try_clone()?);
     thread::Builder::new().name("accept".to_owned()).spawn(move || {
+        let _guard = guard;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         runtime.expect("cannot create the runtime of the listener").block_on(async {
             let listener = TcpListener::from_std(listener).expect("cannot register the listener");

@@ -1,12 +1,14 @@
 //! Creates or reopens the directory of a local cluster.
 
-use std::fs::{self, File, TryLockError};
+use std::fs;
+use std::io::ErrorKind;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use lanecast_protocol::{ClusterConfig, ProxyScope, RetentionConfig, Role};
 use lanecast_setup::ClusterEditor;
+use lanecast_storage::disk::{DirectoryLock, Disk, SystemDisk};
 use lanecast_transport::{ClusterDirectory, load_cluster_config};
 
 use super::ClusterOptions;
@@ -18,7 +20,7 @@ pub(super) struct OpenDirectory {
     pub layout: ClusterDirectory,
     pub config: Arc<ClusterConfig>,
     _ports: PortReservation,
-    _lock: File,
+    _lock: DirectoryLock,
 }
 
 impl OpenDirectory {
@@ -27,12 +29,13 @@ impl OpenDirectory {
         let name = options.directory.display();
         fs::create_dir_all(&options.directory).with_context(|| format!("cannot create {name}"))?;
         let layout = ClusterDirectory::new(options.directory.canonicalize()?);
-        let lock = File::open(layout.get_path()).with_context(|| format!("cannot open {name}"))?;
-        match lock.try_lock() {
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) => bail!("a local cluster is already running in {name}"),
-            Err(TryLockError::Error(error)) => bail!("cannot lock {name}: {error}"),
-        }
+        let lock = match SystemDisk.lock_directory(layout.get_path()) {
+            Ok(lock) => lock,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                bail!("a local cluster is already running in {name}")
+            }
+            Err(error) => bail!("cannot lock {name}: {error}"),
+        };
         let is_new = !layout.get_config_path().exists();
         let new_ports = is_new.then(|| run_init(options, &layout)).transpose()?;
         if let Some(limits) = options.limit_override.filter(|_| is_new) {

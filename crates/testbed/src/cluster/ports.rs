@@ -11,6 +11,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use lanecast_transport::ListenerGuard;
+use socket2::{Domain, Socket, Type};
 
 const BLOCK_PORT_COUNT: u16 = 16;
 const FIRST_PORT: u16 = 10_240;
@@ -21,11 +23,20 @@ const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Owns blocks of ports until it is dropped.
 pub struct PortReservation {
-    block_listeners: Vec<TcpListener>,
+    block_listeners: Vec<ListenerGuard>,
 }
 
-fn bind_port(port: u16) -> io::Result<TcpListener> {
-    TcpListener::bind((Ipv4Addr::LOCALHOST, port))
+fn reserve_block(first_port: u16) -> io::Result<ListenerGuard> {
+    TcpListener::bind((Ipv4Addr::LOCALHOST, first_port)).map(ListenerGuard)
+}
+
+/// Fails if `address` is in use. The socket never listens, so it does not exclude a node even while
+/// another thread's child process holds a duplicate of it.
+fn probe_address(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    Ok(socket)
 }
 
 impl PortReservation {
@@ -39,11 +50,12 @@ impl PortReservation {
                 break;
             }
             let block_port = FIRST_PORT + block * BLOCK_PORT_COUNT;
-            let Ok(listener) = bind_port(block_port) else { continue };
+            let Ok(listener) = reserve_block(block_port) else { continue };
             reservation.block_listeners.push(listener);
             let ports = block_port + 1..block_port + BLOCK_PORT_COUNT;
-            let free_ports = ports.filter(|&port| bind_port(port).is_ok());
-            addresses.extend(free_ports.map(|port| format!("127.0.0.1:{port}")));
+            let candidates = ports.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+            let free_addresses = candidates.filter(|&address| probe_address(address).is_ok());
+            addresses.extend(free_addresses.map(|address| address.to_string()));
         }
         let free_count = addresses.len();
         ensure!(
@@ -61,12 +73,10 @@ impl PortReservation {
             let parsed =
                 address.parse().ok().filter(|parsed: &SocketAddr| parsed.ip().is_loopback());
             let parsed = parsed.with_context(|| format!("{address} is not a loopback address"))?;
-            // One success suffices. A second bind can fail while another thread's child process, before
-            // its `exec`, still holds the first listener.
-            let mut result = TcpListener::bind(parsed);
+            let mut result = probe_address(parsed);
             while result.is_err() && start.elapsed() < RELEASE_TIMEOUT {
                 thread::sleep(RELEASE_POLL_INTERVAL);
-                result = TcpListener::bind(parsed);
+                result = probe_address(parsed);
             }
             result.with_context(|| {
                 format!("cannot listen on {address}; a node of this cluster may still be running")
@@ -75,7 +85,7 @@ impl PortReservation {
         }
         let block_ports = ports.iter().map(|port| port - port % BLOCK_PORT_COUNT);
         let block_ports = block_ports.filter(|port| *port >= FIRST_PORT && !ports.contains(port));
-        Ok(PortReservation { block_listeners: block_ports.flat_map(bind_port).collect() })
+        Ok(PortReservation { block_listeners: block_ports.flat_map(reserve_block).collect() })
     }
 }
 
@@ -92,8 +102,15 @@ mod tests {
     }
 
     #[test]
+    fn duplicate_of_a_probe_does_not_exclude_a_listener() {
+        let (_reservation, addresses) = PortReservation::allocate(1).unwrap();
+        let _probe = probe_address(addresses[0].parse().unwrap()).unwrap();
+        TcpListener::bind(&addresses[0]).unwrap();
+    }
+
+    #[test]
     fn reclaiming_an_address_in_use_names_it() {
-        let listener = bind_port(0).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let error = PortReservation::reclaim_ports([address.as_str()].into_iter()).err().unwrap();
         assert!(error.to_string().contains(&address), "{error}");

@@ -15,6 +15,7 @@ pub(crate) use frame::FrameQueue;
 pub(crate) use resolver::resolve_address;
 pub(crate) use socket::enlarge_receive_buffer;
 pub use socket::{
-    bind_listener, connect_socket, get_open_file_limit, raise_open_file_limit, set_user_timeout,
+    ListenerGuard, bind_listener, connect_socket, get_open_file_limit, raise_open_file_limit,
+    set_user_timeout,
 };
 pub(crate) use tls::TlsSession;

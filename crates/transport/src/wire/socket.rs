@@ -1,7 +1,7 @@
 //! Socket options and the limit on open files.
 
 use std::io;
-use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::net::{Shutdown, SocketAddr, TcpListener, ToSocketAddrs};
 use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::sync::{LazyLock, Once};
@@ -65,6 +65,17 @@ pub fn bind_listener(address: &str) -> io::Result<TcpListener> {
     socket.bind(&address.into())?;
     socket.listen(LISTEN_BACKLOG)?;
     Ok(socket.into())
+}
+
+/// Stops a listener when it is dropped. Closing the descriptor would leave the address in use while
+/// another thread's child process holds a duplicate, as every child does between `fork` and `exec`.
+pub struct ListenerGuard(pub TcpListener);
+
+impl Drop for ListenerGuard {
+    fn drop(&mut self) {
+        // After an error, the listener ends with its last descriptor.
+        let _ = SockRef::from(&self.0).shutdown(Shutdown::Both);
+    }
 }
 
 /// Connects to the first of `addresses` that accepts, or returns the last error. Each is tried once the

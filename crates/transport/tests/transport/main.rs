@@ -6,6 +6,7 @@ mod cluster_version;
 mod handshake;
 mod init;
 mod link_access;
+mod listener;
 mod raw_client;
 mod reload;
 mod request_limits;
