@@ -11,12 +11,53 @@ struct Load {
     membership_count: usize,
 }
 
+/// Which nodes of a region a leader prefers as its followers. The rules other than `Any` require at least three
+/// regions with equally many nodes.
+#[derive(Clone, Copy)]
+enum FollowerRule {
+    Any,
+    /// Those of its own group, which has at least two nodes of each region. Three slow or failed nodes then rarely
+    /// share a lane, a node exchanges entries with few others, and a successor's connections already carry a lane,
+    /// so they need no TCP slow start. See `journal/starved-machines.md`.
+    SameGroup {
+        group_count: usize,
+    },
+    /// The one with which it shares no other lane. Two starved nodes are then needed by one lane only, and can
+    /// give it all their capacity. See `journal/append-limits.md`.
+    DistinctPairs {
+        region_node_count: usize,
+    },
+}
+
+impl FollowerRule {
+    /// `leader` and `follower` are each the index of a node's region and its rank there.
+    fn is_preferred(self, leader: (usize, usize), follower: (usize, usize)) -> bool {
+        match self {
+            FollowerRule::Any => true,
+            FollowerRule::SameGroup { group_count } => {
+                leader.1 % group_count == follower.1 % group_count
+            }
+            FollowerRule::DistinctPairs { region_node_count: count } => {
+                // The ranks of a lane's members lie on a line, whose slope is the index of the leader's region.
+                // With an even `count`, two slopes would meet again after a wrap-around.
+                let compute_offset = |region: usize| {
+                    let product = leader.0 * region;
+                    product + if count.is_multiple_of(2) { product / count } else { 0 }
+                };
+                (leader.1 + compute_offset(follower.0)) % count
+                    == (follower.1 + compute_offset(leader.0)) % count
+            }
+        }
+    }
+}
+
 struct Placement<'a> {
     nodes: Vec<&'a NodeConfig>,
     /// For each node, the index of the first node on its machine.
     machines: Vec<usize>,
-    /// For each node, the group from which it takes the followers of its lanes, if the group has enough.
-    groups: Vec<usize>,
+    /// For each node, the index of its region and its rank there.
+    ranks: Vec<(usize, usize)>,
+    follower_rule: FollowerRule,
     node_loads: Vec<Load>,
     machine_loads: Vec<Load>,
 }
@@ -28,13 +69,28 @@ impl<'a> Placement<'a> {
             .map(|(index, node)| *first_indexes.entry(node.get_host()).or_insert(index))
             .collect();
         let loads = vec![Load::default(); nodes.len()];
-        let groups = match member_count {
-            5 => assign_groups(&nodes, 2),
-            // A node's several lanes need different successors, or its failure would double the load of one.
-            3 if lane_count <= nodes.len() => assign_groups(&nodes, 1),
-            _ => vec![0; nodes.len()],
+        // The index and the node count of each region.
+        let mut regions = BTreeMap::<&String, (usize, usize)>::new();
+        let ranks = Vec::from_iter(nodes.iter().map(|node| {
+            let next_index = regions.len();
+            let (index, count) = regions.entry(&node.region).or_insert((next_index, 0));
+            (*index, std::mem::replace(count, *count + 1))
+        }));
+        let region_node_count = nodes.len() / regions.len();
+        let is_uniform =
+            regions.len() >= 3 && regions.values().all(|region| region.1 == region_node_count);
+        let follower_rule = match member_count {
+            5 if is_uniform => {
+                FollowerRule::SameGroup { group_count: (region_node_count / 2).max(1) }
+            }
+            // The several lanes of one leader share their followers, and so their packets.
+            3 if is_uniform && lane_count <= nodes.len() => {
+                FollowerRule::DistinctPairs { region_node_count }
+            }
+            _ => FollowerRule::Any,
         };
-        Placement { nodes, machines, groups, node_loads: loads.clone(), machine_loads: loads }
+        let (node_loads, machine_loads) = (loads.clone(), loads);
+        Placement { nodes, machines, ranks, follower_rule, node_loads, machine_loads }
     }
 
     /// Returns the index of the node that follows `members`. `regions` has the intended region of each
@@ -54,9 +110,9 @@ impl<'a> Placement<'a> {
                     self.nodes[index].region != region,
                     gets_majority(&self.nodes[index].region),
                     members.iter().filter(|&&member| self.machines[member] == machine).count(),
-                    members
-                        .first()
-                        .is_some_and(|&leader| self.groups[leader] != self.groups[index]),
+                    members.first().is_some_and(|&leader| {
+                        !self.follower_rule.is_preferred(self.ranks[leader], self.ranks[index])
+                    }),
                     is_leader.then(|| loads.map(|load| load.leadership_count)),
                     loads.map(|load| load.membership_count),
                 )
@@ -70,23 +126,6 @@ impl<'a> Placement<'a> {
     }
 }
 
-/// Returns the group of each node: at least `region_node_count` nodes of each region, or all unless at least three
-/// regions have equally many.
-///
-/// Two slow or failed nodes then rarely share a lane, a node exchanges entries with few others, and a successor's
-/// connections already carry a lane, so they need no TCP slow start. See `journal/starved-machines.md`.
-fn assign_groups(nodes: &[&NodeConfig], region_node_count: usize) -> Vec<usize> {
-    let mut counts = BTreeMap::<&String, usize>::new();
-    let ranks = Vec::from_iter(nodes.iter().map(|node| {
-        let count = counts.entry(&node.region).or_default();
-        std::mem::replace(count, *count + 1)
-    }));
-    let is_uniform = counts.len() >= 3 && counts.values().min() == counts.values().max();
-    let group_count =
-        if is_uniform { (nodes.len() / counts.len() / region_node_count).max(1) } else { 1 };
-    ranks.into_iter().map(|rank| rank % group_count).collect()
-}
-
 /// Assigns `lane_count` lanes of `member_count` members to the lane nodes of `config`, whose own
 /// `lanes` are ignored.
 ///
@@ -94,8 +133,8 @@ fn assign_groups(nodes: &[&NodeConfig], region_node_count: usize) -> Vec<usize> 
 /// with the farthest as first successor: its followers' votes reach it soonest after it notices
 /// the failure itself. Five members are two in the home region, two in the nearest (one is the
 /// first successor) and one in the next. Within a region, a lane's members avoid each other's
-/// machines. They then stay in the leader's group, unless they are three and a node leads several lanes. Last, the least loaded node on the least loaded
-/// machine is chosen.
+/// machines. Five then stay in the leader's group. Three share no other lane, unless a node leads several.
+/// Last, the least loaded node on the least loaded machine is chosen.
 pub fn place_lanes(
     config: &ClusterConfig,
     lane_count: usize,
@@ -190,14 +229,25 @@ mod tests {
     }
 
     #[test]
-    fn nodes_that_lead_one_lane_each_share_their_lanes_with_two_others() {
-        let config = build_config([12; 3]);
-        let lanes = place_lanes(&config, config.nodes.len(), 3).unwrap();
-        for node in &config.nodes {
-            let own_lanes = lanes.iter().filter(|lane| lane.members.contains(&node.id));
-            let members = BTreeSet::from_iter(own_lanes.clone().flat_map(|lane| &lane.members));
-            assert_eq!((members.len(), own_lanes.clone().count()), (3, 3), "node={}", node.id);
-            assert_eq!(own_lanes.filter(|lane| lane.members[0] == node.id).count(), 1);
+    fn nodes_that_lead_one_lane_each_share_one_lane_at_most() {
+        for region_node_count in (3..=16).chain([100]) {
+            let config = build_config([region_node_count; 3]);
+            let lanes = place_lanes(&config, config.nodes.len(), 3).unwrap();
+            for node in &config.nodes {
+                let own_lanes = lanes.iter().filter(|lane| lane.members.contains(&node.id));
+                let members = BTreeSet::from_iter(own_lanes.clone().flat_map(|lane| &lane.members));
+                assert_eq!(
+                    (members.len(), own_lanes.clone().count()),
+                    (7, 3),
+                    "region_node_count={region_node_count} node={}",
+                    node.id
+                );
+                assert_eq!(own_lanes.filter(|lane| lane.members[0] == node.id).count(), 1);
+            }
+            for lane in lanes {
+                let regions = lane.members.iter().map(|&node| config.get_region_index(node));
+                assert_eq!(BTreeSet::from_iter(regions).len(), 3);
+            }
         }
     }
 
