@@ -4,13 +4,12 @@
 //! - an account's reserved amount is the sum of the open holds that debit it, and at most `AMOUNT_MAX`;
 //! - a hold ends only by a posted transaction that names it, which both banks read;
 //! - from its expiry time on, a hold is never posted, although it stays open until it is released;
-//! - from rule version 3 on, its payer cannot end it before that time except by paying all of it, and no open
-//!   hold has a number that `ended_holds` has.
+//! - from rule version 3 on, its payer cannot end it before that time except by paying all of it, and no hold
+//!   gets the number of one that has ended under that version.
 
 use lanecast_protocol::ClientId;
 
 use crate::account_index::AccountHandle;
-use crate::ended_holds::HoldEnd;
 use crate::hold_table::Hold;
 use crate::rejection::{require_amount, require_condition};
 use crate::state::{Environment, LedgerState};
@@ -50,7 +49,7 @@ impl LedgerState {
         let [debit, credit] = Self::check_leg(client_id, leg, handles)?;
         self.check_controls(debit, credit)?;
         require_condition(self.holds.find_hold(leg.debit, id).is_none(), Rejection::HoldExists)?;
-        require_condition(!self.ended_holds.has_number(leg.debit, id), Rejection::HoldNumberUsed)?;
+        self.ended_holds.check_number(leg.debit, id)?;
         require_condition(self.holds.has_capacity(client_id), Rejection::TooManyHolds)?;
         let overdraft_limit = self.accounts.get_account(debit).get_overdraft_limit();
         self.check_funds(debit, leg.amount, overdraft_limit)?;
@@ -69,14 +68,9 @@ impl LedgerState {
     }
 
     #[inline(always)]
-    fn close_hold(
-        &mut self,
-        OpenHold { hold, debit, .. }: OpenHold,
-        end: HoldEnd,
-        environment: Environment,
-    ) {
+    fn close_hold(&mut self, OpenHold { hold, debit, .. }: OpenHold, environment: Environment) {
         if environment.has_binding_holds() {
-            self.ended_holds.insert_number(end, debit.id, hold.id, environment.get_time_ms());
+            self.ended_holds.insert_number(debit.id, hold.id, environment.get_time_ms());
         }
         self.holds.remove_hold(debit.owner, hold);
         self.accounts.set_reserved(debit, self.accounts.get_reserved(debit) - hold.leg.amount);
@@ -129,7 +123,7 @@ impl LedgerState {
         require_condition(is_whole || may_release_rest, Rejection::PayeeRequired)?;
         self.check_controls(open.debit, open.credit)?;
         self.move_amount(open.debit, open.credit, leg.amount)?;
-        self.close_hold(open, HoldEnd::Settled, environment);
+        self.close_hold(open, environment);
         Ok(())
     }
 
@@ -157,7 +151,7 @@ impl LedgerState {
         self.move_amount(second.debit, second.credit, legs[1].amount)
             .inspect_err(|_| self.revert_leg(legs[0]))?;
         for open in [first, second] {
-            self.close_hold(open, HoldEnd::Settled, environment);
+            self.close_hold(open, environment);
         }
         Ok(())
     }
@@ -181,11 +175,7 @@ impl LedgerState {
             let is_expired = environment.get_time_ms() >= open.hold.expiry_ms;
             require_condition(is_expired || is_payee && !is_binding, Rejection::HoldNotExpired)?;
         }
-        self.close_hold(
-            open,
-            if is_payee { HoldEnd::Settled } else { HoldEnd::Lapsed },
-            environment,
-        );
+        self.close_hold(open, environment);
         Ok(())
     }
 
@@ -201,7 +191,7 @@ impl LedgerState {
             environment.get_time_ms() >= open.hold.expiry_ms,
             Rejection::HoldNotExpired,
         )?;
-        self.close_hold(open, HoldEnd::Lapsed, environment);
+        self.close_hold(open, environment);
         Ok(())
     }
 }

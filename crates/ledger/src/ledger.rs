@@ -164,7 +164,7 @@ impl StateMachine for Ledger {
     fn verify_next_part(&mut self) -> Result<(), String> {
         self.state.holds.records.verify_next_shard()?;
         self.state.controls.records.verify_next_shard()?;
-        self.state.ended_holds.tables.iter_mut().try_for_each(|table| table.verify_next_shard())?;
+        self.state.ended_holds.verify_next_shard()?;
         let accounts = &mut self.state.accounts;
         let block_count = accounts.get_account_count().div_ceil(ACCOUNTS_PER_VERIFIED_BLOCK);
         (0..block_count.min(VERIFIED_BLOCK_COUNT_MAX))

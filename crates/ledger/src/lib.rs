@@ -35,6 +35,7 @@ mod controls;
 mod currency;
 mod ended_holds;
 mod frozen_rows;
+mod hold_fingerprints;
 mod hold_table;
 mod holds;
 mod interest;

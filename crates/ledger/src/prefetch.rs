@@ -8,6 +8,7 @@ use lanecast_protocol::{ClientId, Transaction};
 use crate::account_index::{AccountHandle, AccountIndex};
 use crate::account_table::AccountTable;
 use crate::codec::{decode_hold_operation, decode_transfer};
+use crate::ended_holds::get_watermark_key;
 use crate::state::LedgerState;
 use crate::{Currency, HoldId, Leg};
 
@@ -119,13 +120,15 @@ pub(crate) fn prefetch_hold_operations(state: &LedgerState, others: &mut [OtherT
         prefetch_leg(&state.accounts, resolved, true);
         let key = [resolved.leg.debit.0, id.0];
         state.holds.records.prefetch_shard(key);
-        state.ended_holds.tables.iter().for_each(|table| table.prefetch_shard(key));
+        state.ended_holds.recent.prefetch_shard(key);
+        state.ended_holds.watermarks.prefetch_shard(get_watermark_key(key));
     }
     for HoldOperation { resolved, id, .. } in others.iter().flat_map(|other| &other.hold_operation)
     {
         let key = [resolved.leg.debit.0, id.0];
         state.holds.records.prefetch_record(key);
-        state.ended_holds.tables.iter().for_each(|table| table.prefetch_record(key));
+        state.ended_holds.recent.prefetch_record(key);
+        state.ended_holds.watermarks.prefetch_record(get_watermark_key(key));
     }
 }
 

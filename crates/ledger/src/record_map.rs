@@ -34,7 +34,7 @@ pub(crate) struct RecordMap<const N: usize> {
 
 /// The digest and the snapshot format depend on it.
 #[inline]
-fn hash_words(words: &[u64]) -> u64 {
+pub(crate) fn hash_words(words: &[u64]) -> u64 {
     words.iter().fold(0x2d35_8dcc_aa6c_78a5, |hash, word| {
         let product = u128::from(hash ^ word) * 0x9e37_79b9_7f4a_7c15;
         (product >> 64) as u64 ^ product as u64
@@ -98,6 +98,22 @@ impl<const N: usize> RecordMap<N> {
         self.record_count += 1;
     }
 
+    /// Inserts `record`, or overwrites the one with its key.
+    pub fn replace_record(&mut self, record: [u64; N]) {
+        let key = get_key(&record);
+        if let Some(shard) = self.shards.get_mut(compute_shard_index(key)).map(Arc::make_mut)
+            && let Some(stored) =
+                shard.records.find_mut(self.hasher.hash_one(key), |stored| get_key(stored) == key)
+        {
+            let change = hash_words(&record).wrapping_sub(hash_words(stored));
+            *stored = record;
+            shard.checksum = shard.checksum.wrapping_add(change);
+            self.checksum = self.checksum.wrapping_add(change);
+        } else {
+            self.insert_record(record);
+        }
+    }
+
     pub fn remove_record(&mut self, key: RecordKey) -> Option<[u64; N]> {
         let shard = Arc::make_mut(self.shards.get_mut(compute_shard_index(key))?);
         let is_match = |record: &[u64; N]| get_key(record) == key;
@@ -115,13 +131,13 @@ impl<const N: usize> RecordMap<N> {
     }
 
     /// Keeps only the `count` records of the shard at `index` with the highest ranks, which must all differ.
-    /// Requires that the shard has more.
+    /// Requires that the shard has more, and returns those in an order that must not affect the state.
     pub fn retain_highest<R: Ord>(
         &mut self,
         index: usize,
         count: usize,
         get_rank: impl Fn(&[u64; N]) -> R,
-    ) {
+    ) -> Vec<[u64; N]> {
         let mut records = Vec::from_iter(self.iter_shard(index).copied());
         let removed_count = records.len() - count;
         let (removed, ..) = records.select_nth_unstable_by_key(removed_count, get_rank);
@@ -136,6 +152,8 @@ impl<const N: usize> RecordMap<N> {
         shard.checksum = shard.checksum.wrapping_sub(hash);
         self.checksum = self.checksum.wrapping_sub(hash);
         self.record_count -= removed_count;
+        records.truncate(removed_count);
+        records
     }
 
     /// The order differs between processes, so it must not affect the state.

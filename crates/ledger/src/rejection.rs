@@ -92,6 +92,8 @@ define_rejections! {
     HoldNumberUsed = 31, "hold_number_used";
     /// The payer's post is of less than the hold's amount.
     PayeeRequired = 32, "payee_required";
+    /// An ended hold of the debit account may have had this ID, and one that has ended had at least this ID.
+    HoldNumberTooLow = 33, "hold_number_too_low";
 }
 
 impl From<Rejection> for ResultCode {

@@ -2,10 +2,11 @@
 //!
 //! ```text
 //! snapshot = magic: "LCLEDGER", version: u32, first_open_day: u32, account_count: u32, run...,
-//!            [table of holds, table of controls,] [two tables of ended holds,] digest
+//!            [table of holds, table of controls,] [table of ended holds, table of watermarks, shard...,] digest
 //! run      = first: u64, count: u32, owner: u32, [currency: [u8; 3],]
 //!            (balance: i64, overdraft_limit: u64) * count
 //! table    = record_count: u32, the `u64` words of each record in the order of `RecordMap`
+//! shard    = count: u32, (fingerprint: u32) * count; only if there is a watermark
 //! ```
 //!
 //! Version 2 adds the parts in brackets but the last, and version 3 that. A state has the lowest version that holds it.
@@ -22,7 +23,8 @@ use lanecast_protocol::{ClientId, StateDigest};
 use crate::account_index::AccountRange;
 use crate::account_table::{Account, AccountTable, StoredRange};
 use crate::control_table::{CONTROL_WORD_COUNT, Control};
-use crate::ended_holds::{ENDED_HOLD_WORD_COUNT, HoldEnd};
+use crate::ended_holds::{ENDED_HOLD_WORD_COUNT, get_watermark_key};
+use crate::hold_fingerprints::HoldFingerprints;
 use crate::hold_table::{HOLD_WORD_COUNT, Hold};
 use crate::record_map::{RecordMap, SHARD_COUNT, compute_shard_index, get_key};
 use crate::state::LedgerState;
@@ -99,6 +101,7 @@ pub(crate) struct SnapshotEncoder {
     tables: Option<(TableEncoder<HOLD_WORD_COUNT>, TableEncoder<CONTROL_WORD_COUNT>)>,
     /// Empty before version 3.
     ended_tables: Vec<TableEncoder<ENDED_HOLD_WORD_COUNT>>,
+    fingerprints: HoldFingerprints,
     digest: StateDigest,
 }
 
@@ -109,7 +112,8 @@ impl SnapshotEncoder {
         let tables = (version > 1).then(|| {
             (TableEncoder::new(&state.holds.records), TableEncoder::new(&state.controls.records))
         });
-        let ended_tables = state.ended_holds.tables.iter().filter(|_| version > 2);
+        let ended = &state.ended_holds;
+        let ended_tables = [&ended.recent, &ended.watermarks].into_iter().filter(|_| version > 2);
         let fields = [version, state.get_first_open_day(Currency::NONE), row_count as u32];
         let header = [&MAGIC, fields.map(u32::to_le_bytes).as_flattened()].concat();
         let digest = state.compute_digest();
@@ -120,6 +124,7 @@ impl SnapshotEncoder {
             next_id: AccountId(0),
             tables,
             ended_tables: ended_tables.map(TableEncoder::new).collect(),
+            fingerprints: ended.fingerprints.clone(),
             digest,
         }
     }
@@ -170,7 +175,8 @@ impl SnapshotEncoder {
             || (self.tables.as_mut()).is_some_and(|(holds, controls)| {
                 holds.write_part(output) || controls.write_part(output)
             })
-            || self.ended_tables.iter_mut().any(|table| table.write_part(output));
+            || self.ended_tables.iter_mut().any(|table| table.write_part(output))
+            || self.fingerprints.write_last_shard(output);
         if !has_more {
             output.extend(self.digest);
         }
@@ -253,8 +259,13 @@ pub(crate) fn read_snapshot(input: &mut dyn Read) -> io::Result<LedgerState> {
         read_table(input, |words| insert_hold(words, &mut state))?;
         read_table(input, |words| insert_control(words, &mut state))?;
     }
-    for end in HoldEnd::ALL.into_iter().filter(|_| version > 2) {
-        read_table(input, |words| insert_ended_hold(end, words, &mut state))?;
+    if version > 2 {
+        read_table(input, |words| insert_ended_hold(words, &mut state))?;
+        read_table(input, |words| insert_watermark(words, &mut state))?;
+    }
+    if state.ended_holds.watermarks.get_record_count() > 0 {
+        state.ended_holds.fingerprints = HoldFingerprints::read_shards(input)?
+            .ok_or_else(|| build_error("too many or misordered fingerprints".to_owned()))?;
     }
     if read_bytes(input)? != state.compute_digest() {
         return Err(build_error("the stored digest differs from that of the contents".to_owned()));
@@ -290,14 +301,20 @@ fn insert_hold(words: [u64; HOLD_WORD_COUNT], state: &mut LedgerState) -> Option
 }
 
 fn insert_ended_hold(
-    end: HoldEnd,
     [debit, id, time_ms]: [u64; ENDED_HOLD_WORD_COUNT],
     state: &mut LedgerState,
 ) -> Option<()> {
     let (debit, id) = (state.accounts.find_account(AccountId(debit))?.id, HoldId(id));
-    let is_new =
-        state.holds.find_hold(debit, id).is_none() && !state.ended_holds.has_number(debit, id);
-    (is_new && !state.ended_holds.insert_number(end, debit, id, time_ms)).then_some(())
+    let is_valid = state.holds.find_hold(debit, id).is_none();
+    (is_valid && !state.ended_holds.insert_number(debit, id, time_ms)).then_some(())
+}
+
+fn insert_watermark(words: [u64; ENDED_HOLD_WORD_COUNT], state: &mut LedgerState) -> Option<()> {
+    let [debit, _, highest] = words;
+    state.accounts.find_account(AccountId(debit))?;
+    let is_valid = get_watermark_key([debit, highest]) == get_key(&words);
+    (is_valid && !state.ended_holds.is_empty())
+        .then(|| state.ended_holds.watermarks.insert_record(words))
 }
 
 fn insert_control(words: [u64; CONTROL_WORD_COUNT], state: &mut LedgerState) -> Option<()> {

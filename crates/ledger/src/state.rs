@@ -84,8 +84,9 @@ impl LedgerState {
             totals.owner_checksum,
             self.holds.records.get_checksum().into(),
             self.controls.records.get_checksum().into(),
-            self.ended_holds.tables[0].get_checksum().into(),
-            self.ended_holds.tables[1].get_checksum().into(),
+            self.ended_holds.recent.get_checksum().into(),
+            self.ended_holds.watermarks.get_checksum().into(),
+            self.ended_holds.fingerprints.get_checksum().into(),
         ];
         let field_count = [6, 8, fields.len()][self.get_data_version() as usize - 1];
         blake3::hash(fields.map(i128::to_le_bytes)[..field_count].as_flattened()).into()

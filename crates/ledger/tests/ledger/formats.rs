@@ -108,11 +108,11 @@ fn business_date_is_valid_and_unambiguous() {
 #[test]
 fn result_codes_match_documentation() {
     let documentation = include_str!("../../../../docs/ledger.md");
-    for code in 0..=32 {
+    for code in 0..=33 {
         let row = format!("| {code} | `{}` |", get_result_name(ResultCode(code)));
         assert!(documentation.contains(&row), "docs/ledger.md lacks the row {row}");
     }
-    assert_eq!(get_result_name(ResultCode(33)), "unknown_result");
+    assert_eq!(get_result_name(ResultCode(34)), "unknown_result");
 }
 
 #[test]

@@ -54,6 +54,18 @@ fn number_of_an_ended_hold_is_refused_however_it_has_ended() {
     }
 }
 
+/// Open bug: under version 2, the state after the void equals that without the hold.
+#[test]
+#[should_panic(expected = "hold_number_used")]
+fn number_that_ended_under_version_2_is_refused() {
+    let mut ledger = run_lines(2, &[RESERVE, "2 void debit=10 credit=20 hold=1"]);
+    run_script_under_version(
+        &mut ledger,
+        RuleVersion(3),
+        &format!("{RESERVE} -> hold_number_used"),
+    );
+}
+
 #[test]
 fn no_bank_withdraws_from_an_exchange_that_both_have_reserved() {
     let voids = ["2 void debit=10 credit=20 hold=1", "1 void debit=25 credit=15 hold=1"];
@@ -75,7 +87,7 @@ fn snapshot_with_ended_holds_matches_its_fixture_and_detects_damage() {
     assert_ne!(ledger.compute_digest(), build_banks().compute_digest());
     let snapshot = take_snapshot(&ledger);
     assert_eq!(snapshot[8..12], 3u32.to_le_bytes());
-    assert_eq!(&blake3::hash(&snapshot).to_hex()[..16], "b2664ca857998a89");
+    assert_eq!(&blake3::hash(&snapshot).to_hex()[..16], "bd8e9130e10c23c2");
     for index in 0..snapshot.len() {
         let mut damaged = snapshot.clone();
         damaged[index] ^= 1;
