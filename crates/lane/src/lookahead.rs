@@ -1,85 +1,121 @@
 //! How far ahead of the clock a leader closes its rounds. Any value gives a correct order.
 //!
-//! Every round waits for the slowest lane. A lane that commits later than the others therefore closes
-//! its rounds early, so that only its own transactions wait. See `journal/fleet-latency.md`.
+//! Every round waits for the slowest lane. A lane that commits later than a healthy one therefore closes its rounds
+//! early by that delay, so that only its own transactions wait. See `journal/lookahead-by-whole-delay.md`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use lanecast_protocol::{LogIndex, Timestamp};
+use lanecast_protocol::{LogIndex, NodeId, Timestamp};
 
-/// The lag of absent voters is not lowered for this long, because a voter with repeated stalls is on time between them.
-const LAG_HOLD_TIME: Duration = Duration::from_millis(100);
-/// The jitter is that of this many of the last rounds.
-const SAMPLE_COUNT_MAX: usize = 256;
-/// The jitter is the range of the delays without this many of the highest, and the same share of the lowest.
+/// The most of a voter's delay that is covered. A successor inherits the closed rounds.
+const DELAY_MAX: Duration = Duration::from_millis(250);
+/// Each voter's waits of this many rounds are kept.
+const SAMPLE_COUNT_MAX: usize = 128;
+/// The lookahead covers all of them but this many.
 const OUTLIER_COUNT: usize = SAMPLE_COUNT_MAX / 10;
-/// The most samples of one tick or commit, so that one long stall gives only outliers.
-const BURST_COUNT_MAX: usize = OUTLIER_COUNT / 2;
+/// A wait that has not recurred in this many rounds has ended.
+const RECENT_COUNT: usize = SAMPLE_COUNT_MAX / 4;
+/// The most samples of one reply, so that one stall gives only outliers.
+const BURST_COUNT_MAX: usize = OUTLIER_COUNT / 3;
+/// A voter that lacks the entries of this many ticks has the highest delay.
+const TICK_COUNT_MAX: usize = 256;
+
+pub struct Tick {
+    /// The last index of the log after the tick.
+    pub last_index: LogIndex,
+    pub due_time: Timestamp,
+    pub time: Timestamp,
+    /// When the next tick is due, on a clock that stands still while this node is paused. A follower's reply waits
+    /// for that long, and so does the leader's own write.
+    pub reply_time: Timestamp,
+}
+
+#[derive(Default)]
+struct VoterWaits {
+    synced_index: LogIndex,
+    /// The time from the end of each recent round until the leader knew that the voter had synced its entry, oldest
+    /// first. No lookahead changes it, so lanes cannot advance each other.
+    waits: VecDeque<Duration>,
+}
 
 pub struct Lookahead {
     round_duration: Duration,
-    jitter_max: Duration,
-    /// What the lane's absent voters cost, and when it may be lowered.
-    lag: Duration,
-    lag_expiry: Timestamp,
-    /// For each round whose tick has uncommitted entries: the last index after that tick, and the round's end.
-    uncommitted_rounds: VecDeque<(LogIndex, Timestamp)>,
-    /// The time from the end of each recent round until that commit, oldest first. No lookahead changes it, so
-    /// lanes cannot advance each other.
-    delays: VecDeque<Duration>,
+    ticks: VecDeque<Tick>,
+    voters: BTreeMap<NodeId, VoterWaits>,
+    duration: Duration,
 }
 
 impl Lookahead {
-    pub fn new(round_duration: Duration, jitter_max: Duration) -> Lookahead {
+    pub fn new(round_duration: Duration) -> Lookahead {
         Lookahead {
             round_duration,
-            jitter_max,
-            lag: Duration::ZERO,
-            lag_expiry: Timestamp(0),
-            uncommitted_rounds: VecDeque::new(),
-            delays: VecDeque::new(),
+            ticks: VecDeque::new(),
+            voters: BTreeMap::new(),
+            duration: Duration::ZERO,
         }
     }
 
-    pub fn compute_duration(&self) -> Duration {
-        let mut delays = Vec::from(self.delays.clone());
-        let Some(high_index) = delays.len().checked_sub(OUTLIER_COUNT + 1) else { return self.lag };
-        let low_index = delays.len() * OUTLIER_COUNT / SAMPLE_COUNT_MAX;
-        let [low, high] = [low_index, high_index].map(|index| *delays.select_nth_unstable(index).1);
-        // Replies wait for a tick, so the delays of a healthy lane differ by a little more than a round.
-        let jitter = high.saturating_sub(low + self.round_duration / 2).min(self.jitter_max);
-        self.lag.max(self.round_duration * jitter.div_duration_f64(self.round_duration) as u32)
+    pub fn get_duration(&self) -> Duration {
+        self.duration
     }
 
-    /// Records by how much the lane commits later than a healthy one, because voters are absent.
-    pub fn record_lag(&mut self, now: Timestamp, lag: Duration) {
-        if lag >= self.lag || now >= self.lag_expiry {
-            (self.lag, self.lag_expiry) = (lag, now + LAG_HOLD_TIME);
+    /// Follows `lag`, by which the lane commits later than a healthy one. Call it once per tick. A lane appends nothing
+    /// while its lookahead falls by a round, so that takes two ticks, which at most doubles its batches.
+    pub fn update_duration(&mut self, lag: Duration, tick_interval: Duration) {
+        self.duration = lag.max(self.duration.saturating_sub(tick_interval / 2));
+    }
+
+    /// Returns by how much `node` syncs entries later than a healthy voter at `round_trip`, at present or in many
+    /// recent rounds. `running_time` is on the clock of [`Tick::reply_time`].
+    pub fn estimate_delay(
+        &self,
+        running_time: Timestamp,
+        node: NodeId,
+        round_trip: Duration,
+    ) -> Duration {
+        let Some(voter) = self.voters.get(&node) else { return Duration::ZERO };
+        let mut waits = Vec::from(voter.waits.clone());
+        let recurring_wait = (waits.len().checked_sub(OUTLIER_COUNT + 1))
+            .map_or(Duration::ZERO, |index| *waits.select_nth_unstable(index).1)
+            .min(voter.waits.iter().rev().take(RECENT_COUNT).copied().max().unwrap_or_default());
+        // After a pause of the leader, the replies are still unread.
+        let present_wait = (self.ticks.get(self.count_ticks_through(voter.synced_index)))
+            .map_or(Duration::ZERO, |tick| running_time.duration_since(tick.reply_time));
+        let wait = recurring_wait.saturating_sub(self.round_duration).max(present_wait);
+        wait.saturating_sub(round_trip).min(DELAY_MAX)
+    }
+
+    fn count_ticks_through(&self, index: LogIndex) -> usize {
+        self.ticks.partition_point(|tick| tick.last_index <= index)
+    }
+
+    pub fn record_tick(&mut self, tick: Tick) {
+        self.ticks.push_back(tick);
+        self.ticks.drain(..self.ticks.len().saturating_sub(TICK_COUNT_MAX));
+    }
+
+    /// Forgets the waits, while they include the long ticks of an idle cluster.
+    pub fn discard_waits(&mut self) {
+        self.voters.values_mut().for_each(|voter| voter.waits.clear());
+    }
+
+    /// Records that `node` has synced the log through `index`.
+    pub fn record_sync(&mut self, now: Timestamp, node: NodeId, index: LogIndex) {
+        let previous_index = self.voters.entry(node).or_default().synced_index;
+        if index == previous_index {
+            return;
         }
-    }
-
-    /// Records a tick that was due at `due_time`, after which the log ends at `last_index`.
-    pub fn record_tick(&mut self, now: Timestamp, due_time: Timestamp, last_index: LogIndex) {
-        let missed_count =
-            now.duration_since(due_time).div_duration_f64(self.round_duration) as u32;
-        let ends =
-            (0..=missed_count).map(|count| (last_index, due_time + self.round_duration * count));
-        let count_max = SAMPLE_COUNT_MAX - self.uncommitted_rounds.len();
-        self.uncommitted_rounds.extend(ends.take(count_max.min(BURST_COUNT_MAX)));
-    }
-
-    pub fn record_commit(&mut self, now: Timestamp, commit_index: LogIndex) {
-        let count = self.uncommitted_rounds.partition_point(|round| round.0 <= commit_index);
-        let rounds = self.uncommitted_rounds.drain(..count).take(BURST_COUNT_MAX);
-        self.delays.extend(rounds.map(|(_, end)| now.duration_since(end)));
-        self.delays.drain(..self.delays.len().saturating_sub(SAMPLE_COUNT_MAX));
-    }
-
-    /// Forgets the delays, while they have another cause than jitter.
-    pub fn discard_jitter(&mut self) {
-        self.uncommitted_rounds.clear();
-        self.delays.clear();
+        let range =
+            self.count_ticks_through(previous_index.min(index))..self.count_ticks_through(index);
+        let round_ends = self.ticks.range(range).flat_map(|tick| {
+            let ends = (0..).map(|count| tick.due_time + self.round_duration * count);
+            ends.take_while(|&end| end <= tick.time)
+        });
+        let VoterWaits { synced_index, waits } = self.voters.entry(node).or_default();
+        *synced_index = index;
+        waits.extend(round_ends.take(BURST_COUNT_MAX).map(|end| now.duration_since(end)));
+        waits.drain(..waits.len().saturating_sub(SAMPLE_COUNT_MAX));
     }
 }
 
@@ -87,34 +123,68 @@ impl Lookahead {
 mod tests {
     use super::*;
 
-    /// Runs 1,000 rounds of 8 ms, whose entries commit after 5 rounds. There is no step in the rounds for which
-    /// `is_paused` holds. Returns the highest and the last lookahead in milliseconds.
-    fn run_rounds(is_paused: impl Fn(u64) -> bool) -> [u128; 2] {
-        let mut lookahead = Lookahead::new(Duration::from_millis(8), Duration::from_millis(60));
-        let (mut tick_rounds, mut durations_ms) = (vec![0], Vec::new());
-        for round in (1..1000).filter(|&round| !is_paused(round)) {
-            let [now, due_time] = [round, tick_rounds[tick_rounds.len() - 1] + 1]
-                .map(|round| Timestamp(round * 8000));
-            tick_rounds.push(round);
-            lookahead.record_tick(now, due_time, LogIndex(tick_rounds.len() as u64));
-            let commit_index = tick_rounds.partition_point(|tick_round| tick_round + 5 <= round);
-            lookahead.record_commit(now, LogIndex(commit_index as u64));
-            durations_ms.push(lookahead.compute_duration().as_millis());
-        }
-        [*durations_ms.iter().max().unwrap(), *durations_ms.last().unwrap()]
+    const ROUND: Duration = Duration::from_millis(8);
+    const NODE: NodeId = NodeId(1);
+
+    /// Returns the lookahead in milliseconds after each of 1,000 rounds, for one voter whose healthy replies take 5 rounds.
+    /// Its reply for a round takes `count_reply_rounds`. The leader has no step in the rounds that are `is_paused`.
+    fn run_rounds(
+        count_reply_rounds: impl Fn(u64) -> u64,
+        is_paused: impl Fn(u64) -> bool,
+    ) -> Vec<u128> {
+        let mut lookahead = Lookahead::new(ROUND);
+        let (mut tick_rounds, mut synced_count) = (vec![0], 0);
+        let run_round = |round| {
+            if !is_paused(round) {
+                let [now, due_time] = [round, tick_rounds[tick_rounds.len() - 1] + 1]
+                    .map(|round| Timestamp(round * 8000));
+                let running_time = Timestamp(tick_rounds.len() as u64 * 8000);
+                let delay = lookahead.estimate_delay(running_time, NODE, 4 * ROUND);
+                lookahead.update_duration(delay, ROUND);
+                tick_rounds.push(round);
+                let last_index = LogIndex(tick_rounds.len() as u64);
+                lookahead.record_tick(Tick {
+                    last_index,
+                    due_time,
+                    time: now,
+                    reply_time: running_time + ROUND,
+                });
+                synced_count += (tick_rounds[synced_count..].iter())
+                    .take_while(|&&tick| tick + count_reply_rounds(tick) <= round)
+                    .count();
+                lookahead.record_sync(now, NODE, LogIndex(synced_count as u64));
+            }
+            lookahead.get_duration().as_millis()
+        };
+        (1..=1000).map(run_round).collect()
     }
 
     #[test]
-    fn one_pause_causes_no_lookahead() {
+    fn one_pause_of_the_leader_causes_no_lookahead() {
         for pause_count in [0, 3, 20, 400] {
-            assert_eq!(run_rounds(|round| (100..100 + pause_count).contains(&round)), [0, 0]);
+            let is_paused = |round| (100..100 + pause_count).contains(&round);
+            assert_eq!(run_rounds(|_| 5, is_paused).into_iter().max(), Some(0));
         }
     }
 
     #[test]
-    fn recurring_pauses_cause_a_bounded_lookahead_until_they_end() {
-        assert_eq!(run_rounds(|round| round % 10 < 4)[1], 24);
-        assert_eq!(run_rounds(|round| round % 30 < 20), [56, 56]);
-        assert_eq!(run_rounds(|round| round < 700 && round % 30 < 20), [56, 0]);
+    fn recurring_pauses_cause_a_lookahead_until_they_end() {
+        let durations_ms = run_rounds(|_| 5, |round| round < 700 && round % 10 < 4);
+        assert_eq!([durations_ms[690], durations_ms[999]], [32, 0]);
+    }
+
+    #[test]
+    fn constant_delay_is_covered_by_its_first_reply_and_ends_at_half_speed() {
+        let count_rounds = |round| if (100..500).contains(&round) { 25 } else { 5 };
+        let durations_ms = run_rounds(count_rounds, |_| false);
+        assert_eq!(durations_ms[98], 0);
+        assert!(durations_ms[124..500].iter().all(|&duration_ms| duration_ms == 160));
+        assert!(durations_ms.windows(2).all(|pair| pair[0] <= pair[1] + 4));
+        assert_eq!(durations_ms[600], 0);
+    }
+
+    #[test]
+    fn silent_voter_has_the_highest_delay() {
+        assert_eq!(run_rounds(|_| 2000, |_| false)[999], DELAY_MAX.as_millis());
     }
 }

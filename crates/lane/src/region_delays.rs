@@ -108,14 +108,13 @@ impl RegionDelays {
     }
 
     /// Returns by how much a lane led from here commits later than healthy lanes complete the round,
-    /// in the worst region, if of `voter_count` voters only those in `regions` take part. Returns
-    /// `None` if they are no majority.
-    pub fn compute_lag(&self, regions: &[usize], voter_count: usize) -> Option<Duration> {
+    /// in the worst region. Each of `voters` is a region, and the delay of that voter's syncs.
+    pub fn compute_lag(&self, voters: &[(usize, Duration)]) -> Duration {
         let lags = self.completion_times.iter().enumerate().map(|(observer, &healthy_time)| {
-            let time = self.compute_commit_time(self.own_region, regions, voter_count, observer)?;
-            Some(time.saturating_sub(healthy_time))
+            let voters = voters.iter().copied();
+            self.compute_commit_time(self.own_region, voters, observer).saturating_sub(healthy_time)
         });
-        lags.max().flatten()
+        lags.max().unwrap_or_default()
     }
 
     fn update_results(&mut self) {
@@ -148,24 +147,21 @@ impl RegionDelays {
     }
 
     fn compute_healthy_time(&self, home: usize, observer: usize) -> Duration {
-        let regions = &self.lane_layouts[&home];
-        self.compute_commit_time(home, regions, regions.len(), observer)
-            .expect("all voters take part")
+        let voters = self.lane_layouts[&home].iter().map(|&region| (region, Duration::ZERO));
+        self.compute_commit_time(home, voters, observer)
     }
 
     /// Returns the time from an append in `leader` until a majority's marks have reached `observer`.
     fn compute_commit_time(
         &self,
         leader: usize,
-        regions: &[usize],
-        voter_count: usize,
+        voters: impl Iterator<Item = (usize, Duration)>,
         observer: usize,
-    ) -> Option<Duration> {
-        let times = (regions.iter()).map(|&region| {
-            (self.round_trips[leader][region] + self.round_trips[region][observer]) / 2
-        });
-        let mut times: Vec<_> = times.collect();
+    ) -> Duration {
+        let mut times = Vec::from_iter(voters.map(|(region, delay)| {
+            (self.round_trips[leader][region] + self.round_trips[region][observer]) / 2 + delay
+        }));
         times.sort();
-        times.get(voter_count / 2).copied()
+        times.get(times.len() / 2).copied().unwrap_or_default()
     }
 }

@@ -197,20 +197,6 @@ impl ReplicationMonitor {
         wait.saturating_sub(context.get_round_trip_to(node) + context.ticks.get_interval())
     }
 
-    /// Returns how far ahead of the clock the lane must close its rounds to commit without its late
-    /// or silent voters, and delay no other lane. Returns `None` if those are a majority.
-    pub fn compute_lookahead(&self, member: &Member, context: &HostContext) -> Option<Duration> {
-        let is_late = |node| {
-            node != member.get_id().node && context.peers.find_suspicion(node).is_some()
-                || self.get_excess(node, context) > context.peers.get_timeout()
-        };
-        let voters = member.get_log().get_weighted_voters();
-        let on_time_voters = voters.iter().filter(|voter| !is_late(voter.node));
-        let regions =
-            Vec::from_iter(on_time_voters.map(|voter| context.get_region_index(voter.node)));
-        context.clock_sync.get_delays().compute_lag(&regions, voters.len())
-    }
-
     pub fn find_resignation_reason(
         &self,
         context: &HostContext,

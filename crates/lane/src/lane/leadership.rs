@@ -15,7 +15,7 @@ use crate::compression::BatchCompressor;
 use crate::consensus::{Member, NewEntry};
 use crate::expiry::{LeaderExpiry, find_date_refusal, find_expiry_refusal};
 use crate::host_context::HostContext;
-use crate::lookahead::Lookahead;
+use crate::lookahead::{Lookahead, Tick};
 use crate::replication_monitor::{ReplicationMonitor, find_replaced_voter};
 
 /// A leader with no new batch positions still records an order point after this many rounds. That
@@ -32,7 +32,7 @@ pub(super) struct Leadership {
     order_point: OrderPoint,
     expiry: LeaderExpiry,
     pub replication: ReplicationMonitor,
-    pub lookahead: Lookahead,
+    lookahead: Lookahead,
     pub elected_at: Timestamp,
     pub succession: Succession,
     /// Whether this member has ended the term itself.
@@ -131,10 +131,7 @@ impl Lane {
                 context.config.get_round_duration(),
                 last.id.index,
             ),
-            lookahead: Lookahead::new(
-                context.config.get_round_duration(),
-                2 * context.peers.get_timeout_min(),
-            ),
+            lookahead: Lookahead::new(context.config.get_round_duration()),
             elected_at: now,
             succession: Succession::None,
             has_stepped_down: false,
@@ -153,21 +150,18 @@ impl Lane {
         ended_round: Round,
         context: &HostContext,
     ) {
-        let Some(Leadership { replication, lookahead, admission, .. }) = &mut self.leadership
-        else {
-            return;
-        };
-        if let Some(lag) = replication.compute_lookahead(&self.member, context) {
-            lookahead.record_lag(now, lag);
-        }
+        let Some(Leadership { lookahead, admission, .. }) = &mut self.leadership else { return };
+        let lag = estimate_commit_lag(&self.member, lookahead, context);
+        lookahead.update_duration(lag, context.ticks.get_interval());
         let (lookahead, round_us) =
-            (lookahead.compute_duration(), context.config.get_round_duration().as_micros());
+            (lookahead.get_duration(), context.config.get_round_duration().as_micros());
         let find_round = |ahead: Duration| {
             Round(ended_round.0 + ((ahead.as_micros() + round_us / 2) / round_us) as u64)
         };
         // A batch that has waited for a late tick must not wait for the lookahead too, so a skip closes the rest.
+        // A rising lookahead adds a round per tick, for which a second entry is not worth its cost.
         let batch_round = ended_round.max(Round(self.member.get_log().get_last().round.0 + 1));
-        if batch_round < find_round(lookahead) && admission.has_open_batch() {
+        if batch_round.0 + 1 < find_round(lookahead).0 && admission.has_open_batch() {
             self.close_round(batch_round, context);
         }
         let round =
@@ -177,13 +171,24 @@ impl Lane {
         }
         self.member.send_heartbeats(&mut self.output);
         let leadership = self.leadership.as_mut().expect("this member leads");
+        leadership.lookahead.record_tick(Tick {
+            last_index: self.member.get_log().get_last().id.index,
+            due_time: context.ticks.get_next_tick(),
+            time: now,
+            reply_time: context.peers.get_time() + context.ticks.get_interval(),
+        });
         if context.ticks.is_idle() {
-            leadership.lookahead.discard_jitter();
-        } else {
-            let last_index = self.member.get_log().get_last().id.index;
-            leadership.lookahead.record_tick(now, context.ticks.get_next_tick(), last_index);
+            leadership.lookahead.discard_waits();
         }
         leadership.replication.update_records(context, &mut self.member, &mut self.output);
+    }
+
+    /// Passes the voters' progress to the lookahead, if this member leads.
+    pub(super) fn record_syncs(&mut self, now: Timestamp) {
+        let Some(Leadership { lookahead, .. }) = &mut self.leadership else { return };
+        for &voter in self.member.get_log().get_voters() {
+            lookahead.record_sync(now, voter.node, self.member.get_synced_index_of(voter));
+        }
     }
 
     pub(super) fn build_measurements(
@@ -192,7 +197,7 @@ impl Lane {
         node_health: NodeHealth,
     ) -> MemberMeasurements {
         let lookahead =
-            self.leadership.as_ref().map(|leadership| leadership.lookahead.compute_duration());
+            self.leadership.as_ref().map(|leadership| leadership.lookahead.get_duration());
         MemberMeasurements {
             head_round,
             synced_round: self.get_synced_round(),
@@ -234,6 +239,16 @@ impl Lane {
         let entry = NewEntry { round, progress, batch, time, promotable, replaced, removable };
         self.member.append_entry(entry, &mut self.output);
     }
+}
+
+/// Returns by how much the lane that `member` leads commits later than a healthy one.
+fn estimate_commit_lag(member: &Member, lookahead: &Lookahead, context: &HostContext) -> Duration {
+    let voters = member.get_log().get_weighted_voters().iter().map(|voter| {
+        let round_trip = context.get_round_trip_to(voter.node);
+        let delay = lookahead.estimate_delay(context.peers.get_time(), voter.node, round_trip);
+        (context.get_region_index(voter.node), delay)
+    });
+    context.clock_sync.get_delays().compute_lag(&Vec::from_iter(voters))
 }
 
 /// Returns the positions and the order point for the next entry, if a batch has a new position, the

@@ -31,9 +31,7 @@ impl Lane {
                 is_paced: false,
             });
         });
-        if let Some(leadership) = &mut self.leadership {
-            leadership.lookahead.record_commit(now, self.member.get_log().get_commit_index());
-        }
+        self.record_syncs(now);
         self.issue_id_commands(&mut effects.id_commands);
         self.member.evict_entries(if self.is_dormant() { 0 } else { limits.cache_bytes });
 

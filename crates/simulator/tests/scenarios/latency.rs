@@ -108,10 +108,19 @@ impl Bench {
     ) {
         let mut lanes = self.cluster.list_lanes();
         lanes.retain(|&lane| !self.cluster.list_members(lane).contains(&node));
-        let healthy = self.measure_latencies(MEASURED_TIME, &lanes);
+        self.assert_unaffected(&lanes, excess_ms, inject_fault);
+    }
+
+    fn assert_unaffected(
+        &mut self,
+        lanes: &[LaneId],
+        excess_ms: f64,
+        inject_fault: impl FnOnce(&mut Self),
+    ) {
+        let healthy = self.measure_latencies(MEASURED_TIME, lanes);
         inject_fault(self);
-        self.run_load(SETTLING_TIME, &lanes, |_| {});
-        let degraded = self.measure_latencies(MEASURED_TIME, &lanes);
+        self.run_load(SETTLING_TIME, lanes, |_| {});
+        let degraded = self.measure_latencies(MEASURED_TIME, lanes);
         assert_at_most(degraded.ack_p99, healthy.ack_p99.map(|p99| p99 + excess_ms));
     }
 
@@ -297,6 +306,22 @@ fn slow_disk_delays_only_its_lanes() {
     Bench::start(BUSY_INTERVAL).assert_isolation(node, 5.0, |bench| {
         bench.cluster.set_disk_latency(node, Duration::from_millis(100));
     });
+}
+
+/// Every majority of one lane has a slow member, so no choice of a leader avoids the delay.
+#[test]
+fn constant_delay_of_two_members_delays_only_their_lanes() {
+    for delay_ms in [20, 60, 100] {
+        let mut bench = Bench::start(BUSY_INTERVAL);
+        let nodes = bench.cluster.list_members(LANE)[..2].to_vec();
+        let mut lanes = bench.cluster.list_lanes();
+        lanes.retain(|&lane| bench.cluster.list_members(lane).iter().all(|n| !nodes.contains(n)));
+        bench.assert_unaffected(&lanes, 16.0, |bench| {
+            for &node in &nodes {
+                bench.cluster.set_disk_latency(node, Duration::from_millis(delay_ms));
+            }
+        });
+    }
 }
 
 #[test]
