@@ -14,13 +14,5 @@ a stream ends with `unavailable`. A node without another role that detects a cut
 
 **Tests.** `stalled_replica_does_not_present_the_order_as_idle` and `node_keeps_sessions_for_payments_and_reports_that_it_is_cut_off`.
 
-**Cost.** A tail that follows the order now fails after its deadline while the whole order is stalled, since it cannot tell that from a cut. It can be read again.
-
-## What remains
-
-A model testing the fix found two cases; no fix was tried for either.
-
-- With two of three lane nodes paused for 36 s, a following `lanecast tail` exits with 2 (2 of 2 runs), also with a client of 0.4.0. On a cluster of 0.4.0 it waits. Reading again at every such timeout would also hide an
-  unreachable archive, which gives the same frames.
-- A replica that passes rounds too slowly keeps its tails. With a region's links at 150 kB/s under 600 kB/s of load, a Java subscriber on that region's node had not got a credit after 20 s (3 of 3), while the replica's
-  lag was 18 to 20 s and the others' 0. By reading, each frame renews the deadline. The replica knows its lag and could end its tails, but clients must still use it when all replicas lag.
+**Cost.** [Tails failed while the whole order was stalled](tail-exits-in-stalled-order.md), and [idle shards looked stalled](idle-shard-sends-no-progress.md), until later fixes. It did not cover
+[a replica that only lags](subscription-stays-on-lagging-replica.md).

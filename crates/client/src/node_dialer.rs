@@ -30,6 +30,8 @@ struct DialRound {
     dialed_nodes: BTreeSet<NodeId>,
     /// The latest dial, and the time at which the next node is dialed too.
     stagger: Option<(Endpoint, Instant)>,
+    /// The least time for a dial before the next one starts.
+    stagger_min: Duration,
     rejection: Option<String>,
 }
 
@@ -49,6 +51,8 @@ pub(crate) struct NodeDialer {
     round: DialRound,
     rejections: RejectionTracker,
     latest_demotion: Option<(NodeId, Instant)>,
+    /// The replica that has last ended a tail which it advanced.
+    latest_eviction: Option<(NodeId, Instant)>,
     pub latest_failure: String,
 }
 
@@ -68,6 +72,7 @@ impl NodeDialer {
             fallback_nodes: BTreeMap::new(),
             round: DialRound::default(),
             latest_demotion: None,
+            latest_eviction: None,
             latest_failure: "no attempt has completed".to_owned(),
         }
     }
@@ -162,15 +167,31 @@ impl NodeDialer {
     /// Ranks `node` last, and its region too if the previous failure was recent and also there. A
     /// lost region thus costs two attempts, however many nodes it has.
     pub fn demote_node(&mut self, node: NodeId) {
-        let find_region = |id| self.config.find_node(id).map(|node| &node.region);
         let previous = self.latest_demotion.replace((node, Instant::now()));
-        let is_region_failed = previous.is_some_and(|(previous_node, time)| {
-            time.elapsed() < REGION_FAILURE_WINDOW
-                && find_region(previous_node) == find_region(node)
-        });
+        let is_region_failed = self.is_repeated_failure(previous, node);
+        let find_region = |id| self.config.find_node(id).map(|node| &node.region);
         self.nodes.sort_by_cached_key(|(other, _)| {
             (is_region_failed && find_region(other.node) == find_region(node), other.node == node)
         });
+    }
+
+    /// Records that `node` has ended a tail which it advanced, as a lagging replica does. If its region has done so
+    /// before, each dial of this round gets `stagger_min`: the slow link that delays that region may delay
+    /// the dials to the others too, so that it would win every round.
+    pub fn record_eviction(&mut self, node: NodeId, stagger_min: Duration) {
+        let previous = self.latest_eviction.replace((node, Instant::now()));
+        if self.is_repeated_failure(previous, node) {
+            self.round.stagger_min = stagger_min;
+        }
+    }
+
+    /// Returns whether the `previous` failure was recent, and in the region of `node`.
+    fn is_repeated_failure(&self, previous: Option<(NodeId, Instant)>, node: NodeId) -> bool {
+        let find_region = |id| self.config.find_node(id).map(|node| &node.region);
+        previous.is_some_and(|(previous_node, time)| {
+            time.elapsed() < REGION_FAILURE_WINDOW
+                && find_region(previous_node) == find_region(node)
+        })
     }
 
     /// Drops the pending dials and the unused connections.
@@ -236,7 +257,7 @@ impl NodeDialer {
     /// Dials the best node that this round has not dialed. Returns whether there was one.
     fn start_dial(&mut self, excluded_nodes: &BTreeSet<NodeId>) -> bool {
         let is_file_outdated = self.has_ended_epoch(None);
-        let DialRound { dials, dialed_nodes, stagger, .. } = &mut self.round;
+        let DialRound { dials, dialed_nodes, stagger, stagger_min, .. } = &mut self.round;
         let is_due = |node| !excluded_nodes.contains(&node) && !dialed_nodes.contains(&node);
         let candidate = self.nodes.iter().find(|(endpoint, _)| is_due(endpoint.node));
         let Some(&(endpoint, round_trip)) = candidate else { return false };
@@ -251,7 +272,8 @@ impl NodeDialer {
         };
         dials.spawn(async move { (endpoint, dial.await) });
         dialed_nodes.insert(endpoint.node);
-        *stagger = Some((endpoint, Instant::now() + compute_dial_stagger(round_trip)));
+        let duration = compute_dial_stagger(round_trip).max(*stagger_min);
+        *stagger = Some((endpoint, Instant::now() + duration));
         true
     }
 }

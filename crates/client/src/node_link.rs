@@ -31,6 +31,8 @@ const FALLBACK_DURATION: Duration = Duration::from_secs(10);
 /// After this time without progress, or a third of a shorter deadline, a shard's tail tries full replicas and those
 /// of its shard in turn.
 const ALTERNATION_DELAY: Duration = Duration::from_secs(3);
+/// The time for each dial of a tail that one region's replicas keep ending, or a third of a shorter deadline.
+const EVICTED_TAIL_STAGGER: Duration = Duration::from_secs(3);
 /// The initial silence timeout of a gateway, which holds a lookup for 1 s at most.
 const GATEWAY_SILENCE_TIMEOUT: Duration = Duration::from_millis(1300);
 
@@ -71,6 +73,8 @@ pub(crate) struct NodeLink {
     misses: HistoryMisses,
     /// Since when a tail advances on a full or a distant replica, although its shard has nearer ones.
     fallback_start: Option<Instant>,
+    /// Whether a tail has advanced on `connection`.
+    has_tail_progress: bool,
 }
 
 impl NodeLink {
@@ -86,6 +90,7 @@ impl NodeLink {
         NodeLink {
             rotation: compute_rotation(&config, identity.client_id),
             fallback_start: None,
+            has_tail_progress: false,
             dialer: NodeDialer::new(config, connector, nodes),
             role,
             deadline: options.get_deadline(),
@@ -190,6 +195,7 @@ impl NodeLink {
     /// the nearest ones of its shard again.
     pub fn record_tail_progress(&mut self) {
         self.clear_misses();
+        self.has_tail_progress = true;
         let Some((endpoint, _)) = self.connection else { return };
         if !self.dialer.demote_fallbacks(endpoint.node) {
             self.fallback_start = None;
@@ -303,7 +309,7 @@ impl NodeLink {
                         sleep(RETRY_DELAY).await;
                         continue;
                     }
-                    self.epoch = connection.epoch;
+                    (self.epoch, self.has_tail_progress) = (connection.epoch, false);
                     self.epoch.into_iter().for_each(|epoch| self.dialer.record_epoch(epoch));
                     if let Some(name) = self.state_machine.clone() {
                         connection.queue_request(Request::SelectStateMachine { name });
@@ -322,7 +328,13 @@ impl NodeLink {
                     connection.queue_request(Request::TailPong);
                     continue;
                 }
-                Some(Ok(Response::Error { kind: ErrorKind::Unavailable, message })) => message,
+                Some(Ok(Response::Error { kind: ErrorKind::Unavailable, message })) => {
+                    if self.has_tail_progress {
+                        let stagger = EVICTED_TAIL_STAGGER.min(self.deadline / 3);
+                        self.dialer.record_eviction(endpoint.node, stagger);
+                    }
+                    message
+                }
                 Some(Ok(Response::Error { kind: ErrorKind::TAIL_NOT_SERVED, message }))
                     if request.get_tail_start().is_some() =>
                 {

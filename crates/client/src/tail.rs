@@ -80,7 +80,7 @@ impl Tail {
     /// Returns whether the last batch was empty because a replica has stalled or lags. Otherwise an empty batch
     /// shows that the tail advances, or that the order is idle.
     pub fn is_stalled(&self) -> bool {
-        self.streams.iter().any(ShardStream::is_unserved)
+        self.streams.iter().any(|stream| stream.is_unserved)
     }
 
     /// Waits for the next batch. An idle order yields an empty one every 200 ms. After an error
@@ -88,7 +88,7 @@ impl Tail {
     ///
     /// Fails with [`ClientError::DeadlineExceeded`] once consecutive calls have waited for the
     /// options' deadline, without progress, for a position that the order is known to have or on replicas that
-    /// pass no round.
+    /// pass no round and reach no majority of their peers.
     ///
     /// Fails with [`ClientError::HistoryUnavailable`] if every replica lacks the next position,
     /// and at every call with [`ClientError::Restored`] if a restore has changed the order below it.

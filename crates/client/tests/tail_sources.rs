@@ -9,6 +9,7 @@ use lanecast_client::*;
 use lanecast_protocol::*;
 use lanecast_transport::ClientCredentials;
 use mock_cluster::{MockCluster, MockNode};
+use tokio::net::{TcpListener, TcpStream};
 
 const SHARD: TailShard = TailShard { index: 0, count: 2 };
 const END: Position = Position(100);
@@ -147,4 +148,58 @@ async fn single_shard_refuses_a_row_that_may_be_in_every_shard() {
     }
     assert_advances(reader.tail_shard(TailShard { index: 0, count: 1 }, Position(0), Epoch(0)))
         .await;
+}
+
+#[tokio::test]
+async fn idle_shard_is_not_stalled() {
+    let kinds = [Kind::Full];
+    let (cluster, reader) = create_cluster(&kinds, &kinds, 0, 30);
+    let _replica = start_replica(&cluster, 0, build_frame(true));
+    let mut tail = reader.tail_shard(SHARD, END, Epoch(0));
+    tail.receive().await.unwrap();
+    assert!(!tail.is_stalled());
+}
+
+/// Forwards each connection to `address` after 1 s, which is longer than a dial's stagger. Returns its own address.
+async fn start_slow_proxy(address: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        loop {
+            let (mut incoming, _) = listener.accept().await.unwrap();
+            let address = address.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                let mut outgoing = TcpStream::connect(address).await?;
+                tokio::io::copy_bidirectional(&mut incoming, &mut outgoing).await
+            });
+        }
+    });
+    proxy_address
+}
+
+#[tokio::test]
+async fn tail_leaves_a_lagging_replica_for_one_behind_a_slow_link() {
+    let cluster = MockCluster::new(0);
+    let _lagging = cluster.start_node(Role::Replica, 0, |_, request| {
+        let Request::Tail { from, .. } = request else { return Vec::new() };
+        let (outcomes, times, batch) = Default::default();
+        let frame = Response::Transactions { outcomes, times, end: Position(from.0 + 1), batch };
+        vec![frame, build_error(ErrorKind::Unavailable).unwrap()]
+    });
+    let _current = start_replica(&cluster, 1, build_frame(true));
+    let mut config = (*cluster.config).clone();
+    let id = config.rank_endpoints(Role::Replica, "east", 0)[1].node;
+    let node = config.nodes.iter_mut().find(|node| node.id == id).unwrap();
+    node.address = start_slow_proxy(node.address.clone()).await;
+    let credentials = ClientCredentials::load(cluster.directory.get_client_path("operator"));
+    let reader = Reader::new(config.into(), &credentials.unwrap(), ClientOptions::default());
+    let mut tail = reader.unwrap().tail(Position(0));
+    for _ in 0..20 {
+        tail.receive().await.unwrap();
+        if tail.get_next_position() == END {
+            return;
+        }
+    }
+    panic!("the tail is at position={}", tail.get_next_position());
 }

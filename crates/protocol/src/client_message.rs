@@ -157,7 +157,7 @@ pub enum Response {
     Draining(bool),
     ProcessStatus(Box<ProcessStatus>),
     /// Replaces an empty `Transactions` while the order extends beyond a tail's position, and the
-    /// replica has not read that position yet, and while the replica passes no round.
+    /// replica has not read that position yet, and while the replica may be cut off.
     TailWaiting {
         /// Whether the replica has come closer to the position since the last frame.
         has_progress: bool,

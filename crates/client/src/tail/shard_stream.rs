@@ -21,6 +21,8 @@ pub(super) struct ShardStream {
     pub outcome: Option<Result<(), ClientError>>,
     /// How long the calls since the last progress have waited for positions that exist, or on stalled replicas.
     unserved_duration: Duration,
+    /// Whether its last frame was from a replica that has stalled or not reached `end`.
+    pub is_unserved: bool,
 }
 
 impl ShardStream {
@@ -33,12 +35,8 @@ impl ShardStream {
             rows: PendingRows::default(),
             outcome: None,
             unserved_duration: Duration::ZERO,
+            is_unserved: false,
         }
-    }
-
-    /// Returns whether its last frame was from a replica that has stalled or not reached `end`.
-    pub fn is_unserved(&self) -> bool {
-        !self.unserved_duration.is_zero()
     }
 
     /// Drops what it has received, and continues at `from` on a new connection.
@@ -72,6 +70,7 @@ impl ShardStream {
         let frame = self.link.receive_answer(&request, previous_duration, parse_response).await;
         drop(stopwatch);
         let unserved_duration = std::mem::take(&mut self.unserved_duration);
+        self.is_unserved = false;
         match frame? {
             TailFrame::Transactions(batch, end) if end > from => {
                 (self.rows, self.end) = (batch.into(), end);
@@ -81,7 +80,7 @@ impl ShardStream {
             TailFrame::Transactions(..) if from >= known_head => {}
             TailFrame::Waiting { has_progress: true } => {}
             TailFrame::Transactions(..) | TailFrame::Waiting { has_progress: false } => {
-                self.unserved_duration = unserved_duration;
+                (self.unserved_duration, self.is_unserved) = (unserved_duration, true);
                 let cause = format!("it has stalled, or has not read position={from} yet");
                 self.link.record_failure(&cause);
             }

@@ -113,6 +113,9 @@ impl<S: StateMachine> Replica<S> {
         (state_machine, hashes): (&str, &[AppliedHashes]),
         outbox: &mut Outbox,
     ) {
+        if let Some(last) = hashes.last() {
+            self.tails.record_peer_position(now, source.node, last.position);
+        }
         let standing = &mut self.comparator.standing;
         if self.confirmer.record_state_machine(source.node, state_machine, standing)
             && let Some(last) = hashes.last()

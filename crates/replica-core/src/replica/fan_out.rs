@@ -60,7 +60,7 @@ impl<S: StateMachine> Replica<S> {
         self.forwarder.update_config(&config);
         self.iter_history_readers()
             .for_each(|reader| reader.stream.feeds.update_config(&config, node));
-        self.tails.history_source.update_config(config.clone());
+        self.tails.update_config(config.clone());
         self.archiver.iter_mut().for_each(|archiver| archiver.update_config(&config, node));
         self.comparator.update_peers(&config, node.id);
         self.confirmer.update_peers(now, &config, node);

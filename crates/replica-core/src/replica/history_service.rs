@@ -94,6 +94,8 @@ impl<S: StateMachine> Replica<S> {
             has_work = archiver.poll_archive(now, context, outbox)?;
         }
         let context = TailContext {
+            config: &self.config,
+            node: &self.node,
             state,
             applied_round,
             released: confirmer.get_released_position(),

@@ -5,6 +5,7 @@
 
 mod chunk;
 mod chunk_reader;
+mod end_poll;
 mod flow_control;
 mod frame_pacer;
 mod lag_detector;
@@ -24,8 +25,8 @@ use std::time::Duration;
 
 use lanecast_archive::{ArchiveError, BlockContents};
 use lanecast_protocol::{
-    ClientId, ClusterConfig, ErrorKind, NodeConfig, Outbox, Position, Response, Round, SessionId,
-    StateMachine, TailShard, TailStatus, Timestamp,
+    ClientId, ClusterConfig, ErrorKind, NodeConfig, NodeId, Outbox, Position, Response, Round,
+    SessionId, StateMachine, TailShard, TailStatus, Timestamp,
 };
 
 use crate::applied_state::AppliedState;
@@ -34,6 +35,7 @@ use crate::cursor_table::CursorTable;
 use crate::history::{HistoryReader, HistorySource};
 use crate::stream::{LaneColumns, StreamCursor};
 use chunk_reader::{ChunkReader, TURN_BYTES};
+use end_poll::EndPoll;
 use flow_control::LIVE_PING_INTERVAL;
 use frame_pacer::{FrameDecision, FramePacer, HEARTBEAT_INTERVAL, LARGE_FRAME_BYTES};
 use lag_detector::LagDetector;
@@ -60,13 +62,15 @@ const HISTORY_CREDIT_BYTES: usize = 16 << 20;
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for a tail that waits for a block of the archive, or for its turn to have a scan.
 const HISTORY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// A lagging replica ends a shard's tail that has kept up with it once that is this old. Each move costs a handshake.
-const LAGGING_SHARD_TIMEOUT: Duration = STALL_TIMEOUT.saturating_mul(2);
+/// A lagging replica ends a tail that has kept up with it once that is this old. Each move costs a handshake.
+const LAGGING_TAIL_TIMEOUT: Duration = STALL_TIMEOUT.saturating_mul(2);
 /// A session whose client reads nothing for this long is closed. Its client resumes on a new one.
 const UNREAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a pass over the tails needs from the replica.
 pub(crate) struct TailContext<'a, S> {
+    pub config: &'a ClusterConfig,
+    pub node: &'a NodeConfig,
     pub state: &'a mut AppliedState<S>,
     pub applied_round: Round,
     /// Tails pass no position from this one on.
@@ -100,6 +104,8 @@ pub(crate) struct TailSet {
     applied_round: Round,
     /// From then on, the replica counts as stalled unless it applies another round. The first pass sets it.
     stall_time: Option<Timestamp>,
+    /// Present from the first tail of a stall to its end.
+    end_poll: Option<EndPoll>,
     /// Until then, the replica counts as having a subscriber: a live tail whose client reads.
     subscribed_until: Timestamp,
 }
@@ -125,6 +131,7 @@ impl TailSet {
             next_sender: SessionId(0),
             applied_round: Round(0),
             stall_time: None,
+            end_poll: None,
             subscribed_until: Timestamp(0),
         }
     }
@@ -169,6 +176,16 @@ impl TailSet {
                 self.subscribed_until = now + 2 * LIVE_PING_INTERVAL;
             }
         }
+    }
+
+    pub fn update_config(&mut self, config: Arc<ClusterConfig>) {
+        self.history_source.update_config(config);
+        self.end_poll = None;
+    }
+
+    /// Records that the replica `peer` has applied the order below `position`.
+    pub fn record_peer_position(&mut self, now: Timestamp, peer: NodeId, position: Position) {
+        self.end_poll.iter_mut().for_each(|poll| poll.record_position(now, peer, position));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -268,7 +285,7 @@ impl TailSet {
             context;
         self.frame_pacer.has_apply_backlog = context.has_apply_backlog;
         if let Some(earlier_released) = self.lag_detector.detect_lag(now, head, released) {
-            self.end_shard_tails(now, earlier_released, released, head);
+            self.end_delayed_tails(now, earlier_released, released, head);
         }
         let reading_tails =
             self.tails.values().filter(|tail| tail.flow_control.has_answered_ping());
@@ -279,7 +296,7 @@ impl TailSet {
         let has_new_round =
             std::mem::replace(&mut self.applied_round, applied_round) != applied_round;
         if has_new_round || self.stall_time.is_none() {
-            self.stall_time = Some(now + STALL_TIMEOUT);
+            (self.stall_time, self.end_poll) = (Some(now + STALL_TIMEOUT), None);
         }
         let (mut history_tails, mut counts) = (Vec::new(), TailCounts::default());
         for (&session, tail) in &mut self.tails {
@@ -314,15 +331,22 @@ impl TailSet {
         let has_new_chunks =
             self.scans.poll_scans(now, &mut history_tails, applied_state, &mut history, outbox)?;
         let has_unread_chunks = self.read_chunks(now, state, released, counts)?;
-        let current_head = (Some(now) < self.stall_time).then(|| head.max(applied));
+        let mut current_head = Some(head.max(applied));
+        if Some(now) >= self.stall_time && !self.tails.is_empty() {
+            let poll = self
+                .end_poll
+                .get_or_insert_with(|| EndPoll::new(now, context.config, context.node));
+            poll.send_requests(now, state.state_machine.get_name(), outbox);
+            current_head = poll.find_end(now).map(|end| end.max(head).max(applied));
+        }
         self.send_frames(now, recent_start, current_head, outbox);
         self.end_failed_tails(now, recent_start.min(released), outbox);
         Ok(has_new_chunks || has_unread_chunks)
     }
 
-    /// Ends the tails of shards, because this replica lags and so delays their clients' other shards too. If all
-    /// replicas lag, a tail still advances between its moves, on those that are not behind it.
-    fn end_shard_tails(
+    /// Ends the tails that this replica's lag delays. If all replicas lag, a tail still advances between its
+    /// moves, on those that are not behind it.
+    fn end_delayed_tails(
         &mut self,
         now: Timestamp,
         earlier_released: Position,
@@ -330,11 +354,11 @@ impl TailSet {
         head: Position,
     ) {
         for tail in self.tails.values_mut() {
-            let Some(shard) = tail.shard else { continue };
+            let is_foreign = tail.shard.is_some_and(|shard| self.foreign_shards.contains(&shard));
             let position = tail.get_position();
             let age_max = if (earlier_released..=released).contains(&position) {
-                LAGGING_SHARD_TIMEOUT
-            } else if position > released || self.foreign_shards.contains(&shard) {
+                LAGGING_TAIL_TIMEOUT
+            } else if position > released || is_foreign {
                 HEARTBEAT_INTERVAL
             } else {
                 // A tail that catches up would gain nothing on a peer, whose window may lack its position.

@@ -185,7 +185,7 @@ impl Tail {
         self.position > self.sent_end
     }
 
-    /// Returns the next frame. `head` is the end of the order, or `None` if the replica has stalled: an empty frame
+    /// Returns the next frame. `head` is the end of the order, or `None` if the replica may be cut off: an empty frame
     /// at the end would then present it as an idle order.
     pub fn take_frame(&mut self, now: Timestamp, head: Option<Position>) -> Response {
         self.last_frame_at = Some(now);

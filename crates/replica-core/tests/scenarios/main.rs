@@ -17,5 +17,6 @@ mod sessions;
 mod shard_tails;
 mod shared_history;
 mod source;
+mod stalled_tails;
 mod timers;
 mod unconfirmed_state;

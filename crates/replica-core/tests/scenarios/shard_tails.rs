@@ -116,22 +116,6 @@ fn tails_that_wait_for_their_turn_do_not_end() {
 }
 
 #[test]
-fn stalled_replica_does_not_present_the_order_as_idle() {
-    let mut cluster = start_shard_replica(ALL_LANES);
-    cluster.run_rounds(10);
-    cluster.wait_until_applied(1000);
-    for (id, stall_ms, is_stalled) in [(1, 0, false), (2, 2000, true)] {
-        cluster.advance_time(stall_ms);
-        let head = cluster.get_head();
-        let session = start_shard_tail(&mut cluster, id, ALL_LANES, head);
-        cluster.advance_time(500);
-        let frame = cluster.take_responses(session).pop().unwrap();
-        let is_waiting = matches!(frame, Response::TailWaiting { has_progress: false });
-        assert_eq!(is_waiting, is_stalled, "{frame:?}");
-    }
-}
-
-#[test]
 fn full_replica_limits_the_tails_of_each_shard_that_it_stands_in_for() {
     let mut cluster = Cluster::with_peers(4, 0, 3, Counter::new("counter"));
     let shards = Vec::from_iter(TailShard::iter_all(2));

@@ -1,6 +1,7 @@
 //! A node that has only the role `http`, in a cluster with two shards.
 
 use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use lanecast_protocol::Role;
 use lanecast_testbed::cluster::PortReservation;
@@ -56,12 +57,22 @@ async fn node_keeps_sessions_for_payments_and_reports_that_it_is_cut_off() {
     assert!(refusal.to_string().contains("32 replica sessions"), "{refusal}");
 
     // Every node is ready in its first 2 s.
-    tokio::time::sleep(std::time::Duration::from_millis(2100)).await;
+    tokio::time::sleep(Duration::from_millis(2100)).await;
     wait_for_readiness(&cluster, true).await;
     let nodes = cluster.get_config().nodes.iter().filter(|node| node.roles.contains(&Role::Lane));
     let names = Vec::from_iter(nodes.map(|node| node.name.clone()));
     cluster.kill_nodes(&names).unwrap();
     wait_for_readiness(&cluster, false).await;
+    // While the replicas reach each other, a stream outlasts the server's deadline of 10 s.
+    let start = Instant::now();
+    while start.elapsed() < Duration::from_secs(12) {
+        let line = subscriptions[0].read_line().await.unwrap();
+        assert_ne!(line["type"], "error", "{line}");
+    }
+    // The two full replicas still serve tails, but are a minority.
+    let nodes = cluster.get_config().nodes.iter().filter(|node| node.apply_only);
+    let names = Vec::from_iter(nodes.map(|node| node.name.clone()));
+    cluster.kill_nodes(&names).unwrap();
     let last_line = loop {
         let line = subscriptions[0].read_line().await.unwrap();
         if line["type"] == "error" {
