@@ -29,11 +29,24 @@ One local cluster on 3 shared CPUs, three alternating runs. The new command is a
 
 The last two are near the default `look_ups_per_s`, of which they need 6 and 68 per ID.
 
+## Second design
+
+| Change | Why |
+|---|---|
+| Markers of `InstrId`, `EndToEndId` and `MsgId` | A pacs.002 shows all three, and each was confirmed as `cancelled` beside its settled transfer. |
+| One marker per bank and claim period says that it has any claim | A bank without pacs.008 then looks up none: 4 lookups per ID instead of 7, or 13 with the new markers. |
+| Steps of 32,768 IDs instead of 4,096 lookups | Each request waits for a round. Small steps took 4.0 s for 50,000 IDs, with 0.3 s of CPU time. |
+| The first ten unused IDs share a search of 4,096 earlier days | The date is usually one argument of the call, so a few IDs show a wrong one. All dates since 1970 would take 21,000 lookups per ID. |
+| Rejected: refuse every bare ID of a bank that has submitted a pacs.008 | It needs no marker per transfer and catches typing errors, but such a bank could no longer cancel a lost `TxId`. |
+| Rejected: search the IDs with one other character | With counters, every lost ID has a posted neighbour. |
+
+The times are in [the entry on pacs.008](pacs008-identity.md#cost).
+
 ## What no search finds
 
-An ID with a wrong character is an unused ID like any other, and so is another bank's bare ID. The same holds for a similar ID that is still on its way to the leader, that has expired, or whose date is
-more than 31 days from both the given one and today. The answer names the ID that was used up, and the command's summary names the client.
-The bare `TxId` of a transfer that 0.4.0 settled under its `UETR` has no claim, and is not found either.
+Take a bank whose `pay-121` is posted. If its `pay-112` was lost, `cancel pay-112` must answer `cancelled`. If it has mistyped `pay-121`, the order and the call are the same, so any refusal also refuses every program that
+cancels a lost ID. The same holds for another bank's bare ID, the other references of a transfer that 0.4.0 settled, the `EndToEndId` of a transfer that arrives later, and a similar ID that is in flight, has expired, or is beyond the searched dates.
+The answer names the ID that was used up, and the command's summary names the client.
 
-The manual and the interfaces' texts therefore promise only that this client never posts under this exact ID. `mistyped_id_of_a_posted_transaction_is_not_cancelled` and
-`id_that_is_posted_with_a_distant_date_is_not_cancelled` are expected to fail. Refusing beside an expired similar ID was rejected by reasoning: with a retention below 31 days, every dated ID has one.
+The manual and the interfaces' texts therefore promise only that this client never posts under this exact ID. `mistyped_id_of_a_posted_transaction_is_not_cancelled` is
+expected to fail. Refusing beside an expired similar ID was rejected by reasoning: with a retention below 31 days, every dated ID has one.

@@ -27,7 +27,11 @@ A transfer with the same `TxId` and content in next month's message is a resend 
 One changed attribute among `MsgId`, date and `UETR` counts as a resend, since each has an ordinary cause: a regenerated file, a date set at each send, a stamping gateway.
 
 A transfer that 0.4.0 paid under its `UETR` left its `TxId` nowhere. The order is the same whichever `TxId` it had, so no reader can tell its resend without that `UETR` from an equal payment with another `TxId`.
-Searching the history for an equal memo would hold back both, and read days of the bank's transactions in each command; that was not built. Submitting the original file once more records the missing references, and is an upgrade step.
+The command therefore holds back both, if their accounts, amount and memo are equal. It reads the debit accounts' statements up to the bank's first claim. Submitting the original file once more records the missing references,
+which decides the case, and is an upgrade step.
+
+The memo has the date, so only transfers dated up to that first claim need the search. Comparing across dates would hold back every recurring payment and read a week of statements in each command; a resend that changes
+both its `UETR` and its date is therefore still paid. Another payment with the ID, amount and memo of an old one equals that file's repetition, which must get `ACSC`.
 
 ## Dated IDs
 
@@ -44,6 +48,7 @@ to the periods in use. Searching the last seven days alone, as first proposed, m
 - A `TxId` was first taken for good, which refused banks whose counter restarts beside new `UETR`s. Ignoring the holder is not enough: the new transfer's resend with another `UETR` would be paid twice.
   It now claims its `TxId` together with its memo instead.
 - A cancelled ID whose reference is claimed later is refused by `lookup`. Ignoring that claim was tried and undone: a settled transfer can gain the reference, and would then read as `cancelled`.
+  The submitter now [records that the claim leads to no payment](bugs/late-pacs008-hides-cancellation.md).
 
 ## Cost
 
@@ -65,8 +70,7 @@ The first version of the parser took 5 s for `--check`, over half of it in compa
 
 ## Refusals that remain
 
-A model testing the claims found these. Neither pays twice, and neither has a test.
+A model testing the claims found this. It pays nothing twice, and has no test.
 
-- After `cancel pay-1`, a late pacs.008 with that `TxId` is `RJCT` and leaves a claim. The search for similar IDs counts that claim, so `lookup` and `cancel` of `pay-1` answer `invalid`. 0.4.0 answered `cancelled`.
-- With discarded history, a claim has no payload to compare, and counts as ambiguous. `lookup --file` of the unchanged file then has no status, although `submit` and `cancel` give it. If the settled transfer had only an
-  `InstrId`, another payment of that day with that `InstrId` stays `PDNG`.
+With discarded history, a claim has no payload to compare, and counts as ambiguous. `lookup --file` of the unchanged file then has no status, although `submit` and `cancel` give it. If the settled transfer had only an
+`InstrId`, another payment of that day with that `InstrId` stays `PDNG`.

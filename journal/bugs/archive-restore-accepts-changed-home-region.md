@@ -12,6 +12,6 @@
 - **Cost:** one new object, and up to 16 hashes per scanned batch; not timed.
 - **The first fix missed** a rename without the record and without `issued-certificates.pem`: batches show which lanes share a region, but not its name. `plan` now refuses then, unless all lanes have one region.
   `checkpoint` and `prune` still record such a file, since a scheduler has no registry, and refusing would leave its archive without any record.
-- **What remains:** any change passes if 0.4.0 has pruned every batch of the affected banks, and nothing is recorded yet. A checkpoint has only keyed hashes of the IDs, which cannot be routed, and a
-  confirmation flag would repeat the cluster file. One `archive checkpoint` after the upgrade ends it. `archive_without_batches_or_a_record_accepts_one_order_of_the_home_regions` is expected to fail.
-  `round_ms` and the members are not compared.
+- **The second fix missed** an archive of which 0.4.0 has pruned every batch of the affected banks. A checkpoint has only keyed hashes of the IDs, which cannot be routed. Unless the sample has 16 transactions of each
+  region's banks, `plan` now refuses such an archive until `--home-regions` states the values, and `checkpoint` and `prune` record nothing. The refusal does not print them, so that they come from another source than the edited file.
+  `archive_without_batches_or_a_record_accepts_one_order_of_the_home_regions` tests it. `round_ms` and the members are not compared.

@@ -11,4 +11,5 @@
 - **Cost.** While the order is stopped, a bank cannot read at a given position either. Reads of the present state already waited for the order.
 - **Limit.** An earlier replica cannot tell a restore from a lost majority, in which subscribers must still read history and the operator must inspect the state. It therefore still serves both to a client with the
   old file that has asked no restored gateway. Such a subscriber gets `Restored` from the first restored replica. An earlier replica that restarts beside an earlier aggregator answers queries for 2 s.
+  `replica_that_may_have_missed_a_restore_serves_no_tail` is expected to fail.
 - **Not reproduced.** The same after `lane recover`, by reading: it recovers nothing until every listed node has the new file. Only removed replicas remain, and the same rules hold for them.

@@ -9,4 +9,4 @@
 - **Tests.** `store_refuses_each_file_of_a_later_release`, `directory_of_a_later_release_is_refused`, `unconfirmed_segment_of_a_later_release_is_not_removed`, `object_of_a_later_release_is_not_reported_as_damaged`
   and `replica_raises_its_identity_version_with_the_cluster_version_and_restarts`.
 - **Cost.** No checksum covers the version of a statement segment, so damage to exactly that byte is refused too, instead of being repaired.
-- **Limit.** 0.3.0 and 0.4.0 accept the same identity file, so data at cluster version 3 cannot exclude only the former. Both also ignore a stored cluster file that they cannot parse. `directory_with_the_rules_of_0_4_0_excludes_0_3_0` is expected to fail; it tests the condition for raising the version, and runs no earlier release.
+- **Limit.** 0.3.0 and 0.4.0 accept the same identity file, so data at cluster version 3 cannot exclude only the former. Both also ignore a stored cluster file that they cannot parse, and `start-round`, which only 0.3.0 reads, is read by no replica. `directory_with_the_rules_of_0_4_0_excludes_0_3_0` is expected to fail; it tests the condition for raising the version, and runs no earlier release.

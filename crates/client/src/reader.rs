@@ -33,6 +33,8 @@ pub(crate) struct ObservedState {
 /// deadline.
 pub struct Reader {
     client_id: ClientId,
+    /// The client's `look_ups_per_s` in its cluster file.
+    pub(crate) lookup_rate: u32,
     replica_link: NodeLink,
     pub(crate) statement_link: NodeLink,
     gateway_link: NodeLink,
@@ -60,6 +62,7 @@ impl Reader {
         let client_id = identity.client_id;
         Ok(Reader {
             client_id,
+            lookup_rate: config.limits.get_client_limits(client_id).look_ups_per_s,
             statement_link: replica_link.select_statement_nodes(),
             replica_link,
             gateway_link,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::{Duration, Instant};
 
-use lanecast_ledger::{Rejection, build_claim_id};
+use lanecast_ledger::{Marker, Rejection, build_claim_id};
 use lanecast_protocol::{
     BusinessDate, ClientId, ErrorKind, IdStatus, LOOKUP_ID_COUNT_MAX, Position, Refusal, ResultCode,
 };
@@ -18,6 +18,10 @@ use crate::{ClientError, Reader, read_wall_clock};
 
 /// Dates are searched within this many days of the ID's date, and of today.
 const DATE_DISTANCE_MAX: u16 = 31;
+/// The first unused IDs of a call share this many lookups of earlier dates. A wrong date is usually that of the
+/// whole call.
+const EARLIER_DATE_COUNT_MAX: u32 = 4096;
+const EARLIER_DATE_ID_COUNT_MAX: usize = 10;
 
 /// Which IDs count as similar. The default has none.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,7 +31,7 @@ pub struct SimilarIdSearch<'a> {
     pub includes_spellings: bool,
     /// A dated ID under the nearby dates.
     pub includes_dates: bool,
-    /// The claim that makes the ID a reference of a pacs.008 transfer, which may be paid under another ID.
+    /// The claim or marker that makes the ID a reference of a pacs.008 transfer, which may be paid under another ID.
     /// It is also searched for a cancelled ID.
     pub includes_claims: bool,
     /// The same ID of these clients, which only the operator and auditors can search.
@@ -55,8 +59,14 @@ impl SimilarIdSearch<'_> {
         SimilarIdSearch { includes_claims: self.includes_claims, ..SimilarIdSearch::default() }
     }
 
-    /// Returns the valid similar IDs of `id`, which has `index`.
-    fn list_ids(&self, index: usize, id: &[u8], today: BusinessDate) -> Vec<Vec<u8>> {
+    /// Returns the valid similar IDs of `id`, which has `index`. They include `earlier_day_count` days before `today`.
+    fn list_ids(
+        &self,
+        index: usize,
+        id: &[u8],
+        today: BusinessDate,
+        earlier_day_count: u16,
+    ) -> Vec<Vec<u8>> {
         let (date, undated_id) = BusinessDate::split_id(id);
         let mut ids = self.aliases.get(index).map_or(Vec::new(), |aliases| aliases.to_vec());
         if self.includes_spellings {
@@ -67,6 +77,7 @@ impl SimilarIdSearch<'_> {
             let days = [date.0, today.0].into_iter().flat_map(|day| {
                 day.saturating_sub(DATE_DISTANCE_MAX)..=day.saturating_add(DATE_DISTANCE_MAX)
             });
+            let days = days.chain(today.0.saturating_sub(earlier_day_count)..today.0);
             ids.extend(days.map(|day| BusinessDate(day).scope_id(undated_id)));
         }
         ids.sort_unstable();
@@ -239,33 +250,40 @@ impl Reader {
         });
         let mut indexes =
             Vec::from_iter(cancelled_indexes.chain(checked.list_unused_indexes())).into_iter();
-        let mut start_time = None;
+        let mut distant_indexes = checked.list_unused_indexes();
+        distant_indexes.truncate(EARLIER_DATE_ID_COUNT_MAX);
+        // Under a low rate limit, they take at most 1/16 s.
+        let earlier_date_count = EARLIER_DATE_COUNT_MAX.min(self.lookup_rate / 16);
+        let earlier_day_count = (earlier_date_count as usize / distant_indexes.len().max(1)) as u16;
+        let (mut start_time, mut claim_periods) = (None, BTreeMap::new());
+        // Each ID may add three claims and markers. Every request waits for a round, so only a `duration` needs short steps.
+        let step_id_count =
+            search.duration.map_or(4 * LOOKUP_ID_COUNT_MAX, |_| LOOKUP_ID_COUNT_MAX / 4);
         loop {
-            let mut candidates = Vec::new();
-            while candidates.len() < LOOKUP_ID_COUNT_MAX / 2
+            let (mut candidates, mut own_indexes) = (Vec::new(), Vec::new());
+            while candidates.len() + own_indexes.len() < step_id_count
                 && let Some(index) = indexes.next()
             {
-                let id = ids[index].as_ref();
-                let mut similar_ids = Vec::new();
+                own_indexes.push(index);
                 if matches!(checked.statuses[index], IdStatus::NotSeen { .. }) {
                     start_time.get_or_insert_with(Instant::now);
-                    similar_ids = search.list_ids(index, id, today);
+                    let day_count =
+                        if distant_indexes.contains(&index) { earlier_day_count } else { 0 };
+                    let similar_ids = search.list_ids(index, ids[index].as_ref(), today, day_count);
+                    candidates.extend(similar_ids.into_iter().map(|id| Candidate {
+                        index,
+                        id,
+                        is_claim: false,
+                    }));
                 }
-                let references = similar_ids.iter().map(Vec::as_slice).chain([id]);
-                let claim_ids = BTreeSet::from_iter(
-                    references.filter(|_| search.includes_claims).map(build_claim_id),
-                );
+            }
+            if search.includes_claims {
+                let own_ids =
+                    Vec::from_iter(own_indexes.iter().map(|&index| (index, ids[index].as_ref())));
+                let claims =
+                    self.list_claims(&own_ids, &candidates, checked, &mut claim_periods).await?;
                 // The last match is reported, and a posted ID says more than its claim.
-                candidates.extend(claim_ids.into_iter().map(|id| Candidate {
-                    index,
-                    id,
-                    is_claim: true,
-                }));
-                candidates.extend(similar_ids.into_iter().map(|id| Candidate {
-                    index,
-                    id,
-                    is_claim: false,
-                }));
+                candidates.splice(..0, claims);
             }
             let has_answers = self.check_candidates(None, candidates, checked).await?;
             let is_late = start_time
@@ -277,6 +295,46 @@ impl Reader {
                 return Ok(());
             }
         }
+    }
+
+    /// Returns the claims and markers that would show that one of `own_ids`, which have their indexes, or of
+    /// `similar_ids` is a reference. `claim_periods` has for each known [`Marker::Claims`] whether it may be ordered.
+    async fn list_claims(
+        &mut self,
+        own_ids: &[(usize, &[u8])],
+        similar_ids: &[Candidate],
+        checked: &CheckedIds,
+        claim_periods: &mut BTreeMap<Vec<u8>, bool>,
+    ) -> Result<Vec<Candidate>, ClientError> {
+        let similar_ids = similar_ids.iter().map(|candidate| (candidate.index, &candidate.id[..]));
+        let mut references = Vec::from_iter(own_ids.iter().copied().chain(similar_ids));
+        let periods = references.iter().map(|(_, id)| Marker::Claims.build_id(id));
+        let periods = BTreeSet::from_iter(periods.filter(|id| !claim_periods.contains_key(id)));
+        let periods = Vec::from_iter(periods);
+        let statuses = self.look_up_ids_within_rate_limit(None, &periods).await?;
+        let may_be_ordered =
+            |status| !matches!(status, IdStatus::NotSeen { .. } | IdStatus::Expired);
+        claim_periods.extend(periods.into_iter().zip(statuses.into_iter().map(may_be_ordered)));
+        references.retain(|(_, id)| claim_periods[&Marker::Claims.build_id(id)]);
+
+        let is_cancelled = |index: usize| matches!(checked.statuses[index], IdStatus::Final { .. });
+        let cancelled = references.iter().filter(|&&(index, _)| is_cancelled(index));
+        let releases = Vec::from_iter(cancelled.map(|(_, id)| Marker::Release.build_id(id)));
+        let mut releases = self.look_up_ids_within_rate_limit(None, &releases).await?.into_iter();
+        let mut claims = BTreeSet::new();
+        for (index, id) in references {
+            claims.insert((index, Marker::Description.build_id(id)));
+            if !(is_cancelled(index) && matches!(releases.next(), Some(IdStatus::Final { .. }))) {
+                claims.extend(
+                    [build_claim_id(id), Marker::Instruction.build_id(id)].map(|id| (index, id)),
+                );
+            }
+        }
+        Ok(Vec::from_iter(claims.into_iter().map(|(index, id)| Candidate {
+            index,
+            id,
+            is_claim: true,
+        })))
     }
 
     /// Looks up each candidate. Returns whether all are conclusive.
@@ -312,7 +370,9 @@ mod tests {
     const UUID: &str = "3f2b8c1e-5a47-4d09-9b6e-7c1d2e8f4a30";
 
     fn is_similar(given: &[u8], submitted: &[u8]) -> bool {
-        SimilarIdSearch::BEFORE_CANCELLATION.list_ids(0, given, TODAY).contains(&submitted.into())
+        SimilarIdSearch::BEFORE_CANCELLATION
+            .list_ids(0, given, TODAY, 0)
+            .contains(&submitted.into())
     }
 
     #[test]

@@ -9,7 +9,6 @@ use serde_json::{Map, Value};
 use crate::account_map::{is_iban, normalize_identifier};
 use crate::fields::Digest;
 use crate::transfer::{Payment, scope_id};
-use crate::xml_output::is_uetr;
 use crate::{Message, Transfer};
 
 /// The kinds of reference, in the order in which they are claimed.
@@ -66,9 +65,9 @@ impl Claim {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let (memo, mut payload) =
-            (serde_json::to_vec(self).expect("a claim has only strings"), Vec::new());
-        Operation::Cancel {}.encode(&memo, &mut payload);
+        let mut payload = Vec::with_capacity(320);
+        Operation::Cancel {}.encode(&[], &mut payload);
+        serde_json::to_writer(&mut payload, self).expect("a claim has only strings");
         payload
     }
 
@@ -77,7 +76,18 @@ impl Claim {
     }
 
     pub fn find_uetr(&self) -> Option<&str> {
-        Some(self.paid_as.as_str()).filter(|text| is_uetr(text))
+        // No other reference has as many characters.
+        let has_uetr = self.paid_as.len() == 36 && self.paid_as.is_ascii();
+        has_uetr.then_some(&self.paid_as)
+    }
+
+    /// Returns whether `other`, which has the same memo, may be a version of this transfer with another `UETR` or none.
+    pub fn may_share_reference(&self, other: &Claim) -> bool {
+        match (&self.tx_id, &other.tx_id) {
+            (Some(tx_id), Some(other_tx_id)) => tx_id == other_tx_id,
+            (None, _) if self.find_uetr().is_none() => other.instruction.is_some(),
+            _ => self.instruction.is_some() && self.instruction == other.instruction,
+        }
     }
 
     /// Returns `text` as an ID with the settlement date, if `has_dated_ids`.

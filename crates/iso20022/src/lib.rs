@@ -21,7 +21,9 @@ pub use pacs002::{
     TransferOutcome, reject_repeated_payments, write_rejection_report, write_status_report,
 };
 pub use pacs008::{Message, ReadOptions, TRANSFER_COUNT_MAX};
-pub use resolution::{Order, Resolution, ResolutionMode, resolve_transfers};
+pub use resolution::{
+    LegKey, Order, PostedTransfer, Resolution, ResolutionMode, release_ids, resolve_transfers,
+};
 pub use transfer::{References, Transfer};
 pub use xml_output::MessageHeader;
 

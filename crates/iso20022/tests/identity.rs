@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 
 use futures_util::FutureExt;
 use lanecast_iso20022::*;
-use lanecast_ledger::{AccountId, BusinessDate, Operation, Rejection};
+use lanecast_ledger::{AccountId, BusinessDate, Leg, Marker, Operation, Rejection};
 use lanecast_postings::Posting;
 use lanecast_protocol::{IdStatus, Position, ResultCode, SubmitStatus};
 use rand::rngs::StdRng;
@@ -93,6 +93,16 @@ impl ModelOrder {
         }
     }
 
+    fn cancel_id(&self, id: &str) {
+        let mut payload = Vec::new();
+        Operation::Cancel {}.encode(&[], &mut payload);
+        self.submit_posting(Posting { id: id.into(), payload });
+    }
+
+    fn has_marker(&self, marker: Marker, reference: &str) -> bool {
+        self.find_position(&marker.build_id(reference.as_bytes())).is_some()
+    }
+
     fn list_payments(&self) -> Vec<Posting> {
         self.postings.borrow().iter().filter(|posting| is_transfer(posting)).cloned().collect()
     }
@@ -101,7 +111,7 @@ impl ModelOrder {
     async fn submit_version(&self, version: &str, has_dated_ids: bool) -> &'static str {
         let (message, mut order) = (read_version(version, has_dated_ids), self);
         let transfer = &message.transfers[0];
-        for mode in [ResolutionMode::Claim, ResolutionMode::Read] {
+        for mode in [ResolutionMode::Claim, ResolutionMode::Finalize] {
             match resolve_transfers(&mut order, &message, &[transfer], mode)
                 .await
                 .unwrap()
@@ -178,6 +188,35 @@ impl Order for &ModelOrder {
         };
         Ok(positions.range(self.history_start..).map(read_payload).collect())
     }
+
+    fn predates_claims(&self) -> bool {
+        true
+    }
+
+    async fn list_posted_transfers(
+        &mut self,
+        legs: &BTreeSet<LegKey>,
+        _: BusinessDate,
+        end: Option<Position>,
+    ) -> Result<Vec<PostedTransfer>, String> {
+        yield_once().await;
+        let postings = self.postings.borrow();
+        let transfers = (0..).map(Position).zip(&*postings).filter_map(|(position, posting)| {
+            let (Operation::Transfer { debit, credit, amount }, _) =
+                Operation::decode(&posting.payload).ok()?
+            else {
+                return None;
+            };
+            (end.is_none_or(|end| position < end) && legs.contains(&(debit, credit, amount))).then(
+                || PostedTransfer {
+                    position,
+                    id: posting.id.clone(),
+                    leg: Leg { debit, credit, amount },
+                },
+            )
+        });
+        Ok(transfers.collect())
+    }
 }
 
 #[test]
@@ -241,36 +280,115 @@ fn a_transfer_that_the_previous_release_settled_stays_settled() {
     ModelOrder::default().check_steps("old U1 ACSC, U1 D7 ACSC, U1 ACSC", true, 1);
 }
 
-/// Open bug: that release recorded no `TxId` beside a `UETR`, so this order equals that of `old T2 U1`.
 #[test]
-#[should_panic(expected = "payment_count")]
 fn a_resend_without_the_uetr_under_which_the_previous_release_paid_is_not_paid_again() {
-    ModelOrder::default().check_steps("old T1 U1 ACSC, T1 ACSC", false, 1);
+    for (steps, payment_count) in [
+        ("old T1 U1 ACSC, T1 PDNG, T1 U1 ACSC, T1 PDNG", 1),
+        ("old T1 U1 ACSC, T1 U2 PDNG, T1 U1 ACSC", 1),
+        ("old I1 U1 ACSC, I1 PDNG, I1 U2 PDNG, I1 U1 ACSC", 1),
+        ("old I1 T1 ACSC, I1 U1 PDNG, I1 T1 ACSC", 1),
+        ("old T1 U1 ACSC, T2 U2 A2 ACSC, T3 U3 D1 ACSC, U4 ACSC", 4),
+        ("old T1 ACSC, T2 ACSC", 2),
+    ] {
+        ModelOrder::default().check_steps(steps, false, payment_count);
+    }
+    // The first message, when it is submitted again, shows that an equal transfer is another payment.
+    let order = ModelOrder::default();
+    order.check_steps("old T1 U1 ACSC, T2 U2 PDNG", false, 1);
+    order.check_steps("T1 U1 ACSC, T2 U2 ACSC", false, 2);
+    ModelOrder::default().check_steps("old T1 U1 ACSC, T1 PDNG", true, 1);
+    let order = ModelOrder::default();
+    order.cancel_id("pay-1");
+    order.check_steps("old T1 U1 ACSC, T1 PDNG", false, 1);
 }
 
-/// Open bug: beside a `UETR`, an `InstrId` is a reference only together with `MsgId`.
+/// Open bug: that release recorded no `TxId` beside a `UETR`, so this order equals that of a recurring payment.
 #[test]
-#[should_panic(expected = "I1 M2 PDNG")]
+#[should_panic(expected = "T1 D1 PDNG")]
+fn a_resend_without_the_uetr_and_date_of_the_previous_release_is_not_paid_again() {
+    ModelOrder::default().check_steps("old T1 U1 ACSC, T1 D1 PDNG", false, 1);
+}
+
+#[test]
 fn a_resend_that_keeps_only_its_instruction_id_is_not_paid_again() {
     ModelOrder::default().check_steps("I1 U1 ACSC, I1 M2 PDNG", false, 1);
+    ModelOrder::default().check_steps("I1 T1 A2 ACSC, I1 T2 M2 ACSC, I1 M3 D1 PDNG", false, 2);
+    ModelOrder::default().check_steps("I1 ACSC, I1 U1 M2 A2 ACSC, I2 U2 M2 ACSC", false, 3);
 }
 
-/// Open bug: an `InstrId` beside a `UETR` has no claim of its own, which a cancellation would find.
 #[test]
-#[should_panic(expected = "the InstrId has no claim")]
 fn a_cancellation_finds_the_instruction_id_of_a_settled_transfer() {
     let order = ModelOrder::default();
     order.check_steps("I1 U1 ACSC", false, 1);
-    let claim_id = lanecast_ledger::build_claim_id(b"instruction-1");
-    assert!(order.find_position(&claim_id).is_some(), "the InstrId has no claim");
+    assert!(order.has_marker(Marker::Claims, ""));
+    assert!(order.has_marker(Marker::Instruction, "instruction-1"));
+    assert!(order.has_marker(Marker::Description, "file-1"));
+    // Only `--exact-ids` can cancel it now, which means another payment.
+    order.cancel_id("instruction-1");
+    order.check_steps("I1 U1 ACSC, I1 U2 M2 ACSC", false, 2);
 }
 
 #[test]
 fn a_cancelled_reference_is_never_paid() {
-    let (order, mut payload) = (ModelOrder::default(), Vec::new());
-    Operation::Cancel {}.encode(&[], &mut payload);
-    order.submit_posting(Posting { id: b"pay-1".into(), payload });
-    order.check_steps("T1 U1 RJCT, T1 RJCT, U1 RJCT", false, 0);
+    let uetr = "3f2b8c1e-5a47-4d09-9b6e-000000000001";
+    for (id, steps) in [
+        ("pay-1", "T1 U1 RJCT, T1 RJCT, U1 RJCT"),
+        ("pay-1", "T1 RJCT"),
+        (uetr, "T1 U1 RJCT, T1 RJCT"),
+        ("instruction-1", "I1 T1 U1 RJCT, U1 RJCT, T1 RJCT"),
+    ] {
+        let order = ModelOrder::default();
+        order.cancel_id(id);
+        order.check_steps(steps, false, 0);
+        assert!(order.has_marker(Marker::Release, id), "{steps}");
+    }
+    // The transfer was paid without that reference, which must not read as cancelled.
+    let order = ModelOrder::default();
+    order.cancel_id("pay-1");
+    order.check_steps("U1 ACSC, T1 U1 ACSC", false, 1);
+    assert!(!order.has_marker(Marker::Release, "pay-1"));
+}
+
+/// Submits `versions` in a random interleaving, and returns their statuses in the order of their ends.
+fn submit_concurrently(order: &ModelOrder, versions: [&str; 2], seed: u64) -> Vec<&'static str> {
+    let (mut random, mut statuses) = (StdRng::seed_from_u64(seed), Vec::new());
+    let mut submitters =
+        Vec::from(versions.map(|version| order.submit_version(version, false).boxed_local()));
+    while !submitters.is_empty() {
+        let index = random.random_range(0..submitters.len());
+        if let Some(status) = submitters[index].as_mut().now_or_never() {
+            statuses.push(status);
+            drop(submitters.swap_remove(index));
+        }
+    }
+    statuses
+}
+
+#[test]
+fn concurrent_messages_that_share_only_an_instruction_id_pay_once() {
+    for seed in 0..500 {
+        let order = ModelOrder::default();
+        let mut statuses = submit_concurrently(&order, ["I1 U1", "I1 M2"], seed);
+        statuses.sort_unstable();
+        assert_eq!(
+            (statuses, order.list_payments().len()),
+            (vec!["ACSC", "PDNG"], 1),
+            "seed={seed}"
+        );
+    }
+}
+
+/// Only one of the versions has the cancelled reference.
+#[test]
+fn concurrent_versions_agree_on_a_cancellation() {
+    for seed in 0..500 {
+        let order = ModelOrder::default();
+        order.cancel_id("pay-1");
+        let statuses = submit_concurrently(&order, ["U1", "T1 U1"], seed);
+        let is_paid = !order.list_payments().is_empty();
+        assert_eq!(statuses, [if is_paid { "ACSC" } else { "RJCT" }; 2], "seed={seed}");
+        assert_eq!(order.has_marker(Marker::Release, "pay-1"), !is_paid, "seed={seed}");
+    }
 }
 
 #[test]
@@ -293,6 +411,9 @@ fn claims_are_stable() {
             "claim-11c1edd6c37353735adda0560eaee9b6",
             "claim-438dd324f126d3640f1159c953ec1103",
             "claim-ca3b339dd797f22701fc500e3f9d6f37",
+            "claim-i-b4f41a20f0e8dd544d4c6e3d4b8625db",
+            "claim-references",
+            "claim-d-199193025a281a0aaa75ab158acf4b70",
             "3f2b8c1e-5a47-4d09-9b6e-000000000001"
         ]
     );
@@ -304,7 +425,7 @@ fn claims_are_stable() {
         )
     );
     let leg = Operation::Transfer { debit: AccountId(10), credit: AccountId(20), amount: 100 };
-    assert_eq!(Operation::decode(&postings[3].payload).unwrap().0, leg);
+    assert_eq!(Operation::decode(&postings[6].payload).unwrap().0, leg);
 }
 
 /// All versions of a set share one reference. Some submitters are killed, and all versions are then submitted again.

@@ -23,8 +23,43 @@ pub fn build_claim_id(reference: &[u8]) -> Vec<u8> {
         true => (date.map(get_claim_period_end), blake3::hash(&text.to_ascii_lowercase())),
         false => (date, blake3::hash(text)),
     };
-    let id = format!("claim-{}", &hash.to_hex()[..32]).into_bytes();
+    let id = format_id(b"claim-", hash);
     date.map(|date| date.scope_id(&id)).unwrap_or(id)
+}
+
+/// A `cancel` whose ID records a fact about the client's pacs.008 transfers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Marker {
+    /// The client has claims or markers in the claim period of the reference's date.
+    Claims,
+    /// A transfer has the reference as its `InstrId`.
+    Instruction,
+    /// A transfer has it as its `EndToEndId`, `MsgId` or reused `TxId`. Its cancellation does not stop that transfer.
+    Description,
+    /// Once the reference is cancelled, no transfer that has its claim or `Instruction` is paid.
+    Release,
+}
+
+impl Marker {
+    /// Returns the ID of this marker of `reference`, which may have a date. Never change this function.
+    pub fn build_id(self, reference: &[u8]) -> Vec<u8> {
+        let (date, text) = BusinessDate::split_id(reference);
+        let (date, id) = match self {
+            Marker::Claims => (date.map(get_claim_period_end), b"claim-references".into()),
+            Marker::Instruction => (date, format_id(b"claim-i-", blake3::hash(text))),
+            Marker::Description => (date, format_id(b"claim-d-", blake3::hash(text))),
+            Marker::Release => (date, format_id(b"claim-r-", blake3::hash(text))),
+        };
+        date.map(|date| date.scope_id(&id)).unwrap_or(id)
+    }
+}
+
+/// Returns `prefix` and the first 32 hex digits of `hash`.
+fn format_id(prefix: &[u8], hash: blake3::Hash) -> Vec<u8> {
+    let digits: [u8; 32] = std::array::from_fn(|index| {
+        b"0123456789abcdef"[usize::from(hash.as_bytes()[index / 2] >> (4 - index % 2 * 4) & 15)]
+    });
+    [prefix, &digits].concat()
 }
 
 #[cfg(test)]

@@ -57,7 +57,7 @@ mod statement_batch;
 mod visibility;
 
 pub use account_list::AccountListQuery;
-pub use claim_id::{CLAIM_PERIOD_DAY_COUNT, build_claim_id, get_claim_period_end};
+pub use claim_id::{CLAIM_PERIOD_DAY_COUNT, Marker, build_claim_id, get_claim_period_end};
 pub use codec::{DecodeError, PAYLOAD_SPLIT};
 pub use control_table::Frozen;
 pub use currency::{Currency, ParseCurrencyError};

@@ -9,11 +9,13 @@
 //! - A payment uses the ID of a version that holds all its references. Two such versions share none.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
-use lanecast_ledger::{BusinessDate, CLAIM_PERIOD_DAY_COUNT, Operation, get_claim_period_end};
+use lanecast_ledger::{BusinessDate, CLAIM_PERIOD_DAY_COUNT, get_claim_period_end};
 use lanecast_postings::Posting;
 use lanecast_protocol::{IdStatus, Position};
 
+use super::markers::submit_cancellations;
 use super::{Holder, Order, ResolutionMode, Resolver, Search};
 use crate::claim::{Claim, ReferenceKind, Relation};
 
@@ -45,6 +47,9 @@ impl<O: Order> Resolver<'_, O> {
                         continue;
                     }
                     search.reached_kind = kind;
+                    if is_own && Rc::ptr_eq(&search.own, &search.original) {
+                        continue;
+                    }
                     let claim = if is_own { &search.own } else { &search.original };
                     let id = claim.build_id(kind, has_dated_ids);
                     if std::mem::replace(&mut original_ids[search_index], id.clone()) != id {
@@ -77,7 +82,7 @@ impl<O: Order> Resolver<'_, O> {
                 }
                 self.submit_claims(searches, &mut steps).await?;
             }
-            ResolutionMode::Read => {
+            ResolutionMode::Read | ResolutionMode::Finalize => {
                 let ids = Vec::from_iter(steps.iter().map(|step| step.id.clone()));
                 self.adopt_earlier_holders(steps.iter_mut().collect(), &ids).await?;
             }
@@ -97,7 +102,9 @@ impl<O: Order> Resolver<'_, O> {
             };
             let claim = match is_original {
                 true => Some(search.original.clone()),
-                false => payloads.get(&position).and_then(|payload| Claim::decode(payload)),
+                false => {
+                    payloads.get(&position).and_then(|payload| Claim::decode(payload)).map(Rc::new)
+                }
             };
             let claimant = if step.is_own { &search.own } else { &search.original };
             let relation = match &claim {
@@ -169,12 +176,9 @@ impl<O: Order> Resolver<'_, O> {
         let get_line_number = |step: &Step| searches[step.search_index].transfer.line_number;
         let line_numbers =
             BTreeMap::from_iter(steps.iter().map(|step| (get_date(step), get_line_number(step))));
-        let mut payload = Vec::new();
-        Operation::Cancel {}.encode(&[], &mut payload);
-        let markers = line_numbers.iter().map(|(date, &line_number)| {
-            (line_number, Posting { id: date.scope_id(PERIOD_MARKER_ID), payload: payload.clone() })
-        });
-        let statuses = self.order.submit_postings(markers.collect()).await?;
+        let markers = (line_numbers.iter())
+            .map(|(date, &line_number)| (line_number, date.scope_id(PERIOD_MARKER_ID)));
+        let statuses = submit_cancellations(self.order, markers).await?;
         let statuses = BTreeMap::from_iter(line_numbers.into_keys().zip(statuses));
         steps.retain(|step| {
             let status = statuses[&get_date(step)];

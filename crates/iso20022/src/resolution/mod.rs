@@ -1,16 +1,23 @@
 //! Finds the one ID under which each transfer is paid, whichever of its references a resend keeps.
 //!
 //! `claims` makes all versions of a transfer agree on that ID. `payments` then reads what the order has under it, and
-//! under the IDs that release 0.4.0 or a cancellation may have used, which wrote no claims.
+//! under the IDs that release 0.4.0 or a cancellation may have used, which wrote no claims. `unclaimed` finds the versions
+//! that none of these IDs leads to, and `markers` records the references that have no claim.
 
 mod claims;
+mod markers;
 mod payments;
+mod unclaimed;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
+use lanecast_ledger::BusinessDate;
 use lanecast_postings::{Encoding, Posting};
 use lanecast_protocol::{IdStatus, Position, SubmitStatus};
 
+pub use self::markers::release_ids;
+pub use self::unclaimed::{LegKey, PostedTransfer};
 use crate::claim::{Claim, ReferenceKind, Relation};
 use crate::{Message, Transfer, TransferOutcome};
 
@@ -31,6 +38,18 @@ pub trait Order {
         &mut self,
         positions: &BTreeSet<Position>,
     ) -> Result<BTreeMap<Position, Vec<u8>>, String>;
+
+    /// Returns whether an earlier release, which wrote no claims, has created the cluster.
+    fn predates_claims(&self) -> bool;
+
+    /// Returns the client's posted transfers with one of `legs`, from the start of `since` in UTC and below `end`, as
+    /// far as the statements have them.
+    async fn list_posted_transfers(
+        &mut self,
+        legs: &BTreeSet<LegKey>,
+        since: BusinessDate,
+        end: Option<Position>,
+    ) -> Result<Vec<PostedTransfer>, String>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,12 +58,14 @@ pub enum ResolutionMode {
     Claim,
     /// Submits nothing.
     Read,
+    /// As `Read`, for transfers that have been resolved with `Claim`. Like that, it makes each cancellation final.
+    Finalize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Resolution {
-    /// With [`ResolutionMode::Claim`], submit under `id`, and resolve a conflict with [`ResolutionMode::Read`].
-    /// With that mode, `id` is not in the order.
+    /// With [`ResolutionMode::Claim`], submit under `id`, and resolve a conflict with [`ResolutionMode::Finalize`].
+    /// With the other modes, `id` is not in the order.
     Open {
         id: Vec<u8>,
         is_claimed: bool,
@@ -58,7 +79,7 @@ pub enum Resolution {
 struct Holder {
     position: Position,
     /// `None` if the history lacks it.
-    claim: Option<Claim>,
+    claim: Option<Rc<Claim>>,
     /// How the transfer that is resolved relates to it.
     relation: Relation,
 }
@@ -67,20 +88,26 @@ struct Holder {
 struct Search<'a> {
     transfer: &'a Transfer,
     named_encoding: Option<&'static Encoding>,
-    own: Claim,
+    own: Rc<Claim>,
     /// The earliest version of the transfer that is known so far.
-    original: Claim,
+    original: Rc<Claim>,
     /// The claims that have been met. The search has stopped unless the last one is of the same payment.
     holders: Vec<Holder>,
     /// The last kind of reference that the search has reached.
     reached_kind: ReferenceKind,
     /// Whether an unrelated transfer holds its `TxId`.
     has_reused_id: bool,
+    /// The position of the marker of its `InstrId`, if that was the only reference of just one of the two transfers.
+    rival_marker: Option<Position>,
     /// The status of a claim that the cluster has refused.
     refusal: Option<SubmitStatus>,
 }
 
 impl Search<'_> {
+    fn has_only_instruction_id(&self) -> bool {
+        self.original.tx_id.is_none() && self.original.find_uetr().is_none()
+    }
+
     fn find_blocker(&self) -> Option<&Holder> {
         self.holders.last().filter(|holder| holder.relation != Relation::Same)
     }
@@ -100,7 +127,7 @@ pub async fn resolve_transfers(
     mode: ResolutionMode,
 ) -> Result<Vec<Option<Resolution>>, String> {
     let mut searches = Vec::from_iter(transfers.iter().filter_map(|&transfer| {
-        let own = Claim::new(message, transfer)?;
+        let own = Rc::new(Claim::new(message, transfer)?);
         let (original, holders, reached_kind) = (own.clone(), Vec::new(), ReferenceKind::Uetr);
         Some(Search {
             transfer,
@@ -110,12 +137,20 @@ pub async fn resolve_transfers(
             holders,
             reached_kind,
             has_reused_id: false,
+            rival_marker: None,
             refusal: None,
         })
     }));
     let mut resolver = Resolver { order, message, mode };
     resolver.follow_claims(&mut searches).await?;
-    let mut resolutions = resolver.find_payments(&searches).await?.into_iter();
+    if mode == ResolutionMode::Claim {
+        resolver.submit_markers(&mut searches).await?;
+    }
+    let mut resolutions = resolver.find_payments(&Vec::from_iter(&searches), mode).await?;
+    if mode != ResolutionMode::Read {
+        resolver.finalize_cancellations(&searches, &mut resolutions).await?;
+    }
+    let mut resolutions = resolutions.into_iter();
     let take_resolution =
         |transfer: &&Transfer| transfer.payment.as_ref().and_then(|_| resolutions.next());
     Ok(transfers.iter().map(take_resolution).collect())

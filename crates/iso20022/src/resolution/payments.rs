@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanecast_ledger::{BusinessDate, Operation, Rejection, get_result_name};
+use lanecast_ledger::{BusinessDate, Marker, Operation, Rejection, get_result_name};
 use lanecast_postings::QuotedId;
 use lanecast_protocol::{IdStatus, Position, Refusal, ResultCode, SubmitStatus};
 
@@ -12,7 +12,7 @@ use crate::claim::{ReferenceKind, Relation, decode_again};
 
 /// A dated `UETR` or an `InstrId` without a claim is searched this many days before and after its settlement date.
 const UNCLAIMED_DAY_COUNT: u16 = 7;
-const NEW_REFERENCES_ADVICE: &str =
+pub(super) const NEW_REFERENCES_ADVICE: &str =
     "if this is another payment, send it with a new TxId, UETR and InstrId";
 
 /// An ordered transaction that may be the payment of a search.
@@ -22,6 +22,15 @@ struct Candidate {
     result: Option<ResultCode>,
     /// Whether other payments may have `id`: it is an `InstrId`, or a `TxId` that is known to be reused.
     is_reusable: bool,
+}
+
+impl Candidate {
+    fn is_cancelled(&self, payload: Option<&[u8]>) -> bool {
+        self.result == Some(Rejection::Cancelled.into())
+            || payload.is_some_and(|payload| {
+                matches!(Operation::decode(payload), Ok((Operation::Cancel {}, _)))
+            })
+    }
 }
 
 impl Search<'_> {
@@ -126,17 +135,17 @@ impl Search<'_> {
         };
         let (candidate, payload, relation) = related
             .filter(|(candidate, ..)| may_be_paid(candidate) || !candidate.is_reusable)
-            .min_by_key(|&(candidate, _, relation)| {
+            .min_by_key(|&(candidate, payload, relation)| {
                 let is_alias =
                     BusinessDate::split_id(&candidate.id).1 != self.own.paid_as.as_bytes();
-                (relation == Relation::Different, !may_be_paid(candidate), relation, is_alias)
+                // The first cancellation is the bank's, and has caused the later one.
+                let cancellation = candidate.is_cancelled(payload).then_some(candidate.position);
+                let is_different = relation == Relation::Different;
+                (is_different, !may_be_paid(candidate), relation, cancellation, is_alias)
             })?;
         let Candidate { position, result, .. } = *candidate;
         let id = candidate.id.clone();
-        let is_cancelled = result == Some(Rejection::Cancelled.into())
-            || payload.is_some_and(|payload| {
-                matches!(Operation::decode(payload), Ok((Operation::Cancel {}, _)))
-            });
+        let is_cancelled = candidate.is_cancelled(payload);
         let result_name = result.map_or("no result yet", get_result_name);
         let subject = format!("{} at position {position} ({result_name})", QuotedId(&id));
         let (status, cause) = match relation {
@@ -179,9 +188,10 @@ impl Search<'_> {
     }
 
     /// Returns the resolution of a search without a related transaction.
-    fn resolve_from_claims(&self, has_dated_ids: bool) -> Resolution {
+    fn resolve_from_claims(&self, has_dated_ids: bool, doubt: Option<String>) -> Resolution {
         let id = self.original.scope_id(&self.original.paid_as, has_dated_ids);
         let (status, cause) = match (self.refusal, self.find_blocker()) {
+            (None, None) if doubt.is_some() => (SubmitStatus::Unknown, doubt),
             (None, None) => return Resolution::Open { id, is_claimed: !self.holders.is_empty() },
             (Some(status), _) => (status, None),
             (None, Some(&Holder { position, relation, ref claim })) => {
@@ -210,21 +220,25 @@ impl Search<'_> {
 impl<O: Order> Resolver<'_, O> {
     pub(super) async fn find_payments(
         &mut self,
-        searches: &[Search<'_>],
+        searches: &[&Search<'_>],
+        mode: ResolutionMode,
     ) -> Result<Vec<Resolution>, String> {
-        let (has_dated_ids, today, mode) =
-            (self.message.has_dated_ids, self.message.today, self.mode);
+        let (has_dated_ids, today) = (self.message.has_dated_ids, self.message.today);
+        let mut doubts = self.find_doubts(searches).await?;
         let mut candidates = Vec::from_iter(searches.iter().map(|_| Vec::new()));
-        self.add_candidates(searches, &mut candidates, |search, _| {
+        self.add_candidates(searches, &mut candidates, |_, search, _| {
             search.list_aliases(has_dated_ids, today)
         })
         .await?;
+        self.adopt_cancelled_instructions(searches, &mut candidates).await?;
         let is_original =
             |search: &Search<'_>| search.own == search.original && search.find_blocker().is_none();
         // Most transfers are new. Their submission shows whether their own ID is taken.
         let expired_indexes = self
-            .add_candidates(searches, &mut candidates, |search, aliases| {
-                match mode == ResolutionMode::Claim && aliases.is_empty() && is_original(search) {
+            .add_candidates(searches, &mut candidates, |index, search, aliases| {
+                let is_new =
+                    aliases.is_empty() && is_original(search) && !doubts.contains_key(&index);
+                match mode == ResolutionMode::Claim && is_new {
                     true => Vec::new(),
                     false => search.list_payment_ids(has_dated_ids),
                 }
@@ -246,7 +260,12 @@ impl<O: Order> Resolver<'_, O> {
                 if mode == ResolutionMode::Claim && needs_submission {
                     return Resolution::Open { id, is_claimed: true };
                 }
-                let resolution = search.resolve_from_candidates(&candidates, &payloads);
+                // A cancellation does not undo an earlier version that was paid under another ID.
+                let resolution =
+                    (search.resolve_from_candidates(&candidates, &payloads)).filter(|resolution| {
+                        !(matches!(resolution, Resolution::Cancelled(_))
+                            && doubts.contains_key(&index))
+                    });
                 if resolution.is_none() && expired_indexes.contains(&index) {
                     let status = SubmitStatus::Refused(Refusal::TooOld);
                     return Resolution::Decided(TransferOutcome {
@@ -256,24 +275,54 @@ impl<O: Order> Resolver<'_, O> {
                         cause: None,
                     });
                 }
-                resolution.unwrap_or_else(|| search.resolve_from_claims(has_dated_ids))
+                resolution.unwrap_or_else(|| {
+                    search.resolve_from_claims(has_dated_ids, doubts.remove(&index))
+                })
             },
         )))
+    }
+
+    /// An `InstrId` that was cancelled before any transfer had it counts as a cancelled reference. A later cancellation
+    /// of it was refused, or has used `--exact-ids`.
+    async fn adopt_cancelled_instructions(
+        &mut self,
+        searches: &[&Search<'_>],
+        candidates: &mut [Vec<Candidate>],
+    ) -> Result<(), String> {
+        let cancelled =
+            Vec::from_iter(searches.iter().zip(candidates).flat_map(|(search, candidates)| {
+                let instruction_id = search.transfer.references.instruction_id.as_deref();
+                candidates.iter_mut().filter(move |candidate| {
+                    let text = BusinessDate::split_id(&candidate.id).1;
+                    candidate.is_reusable
+                        && candidate.is_cancelled(None)
+                        && instruction_id.map(str::as_bytes) == Some(text)
+                        && search.own.tx_id.as_deref() != instruction_id
+                })
+            }));
+        let ids = Vec::from_iter(
+            cancelled.iter().map(|candidate| Marker::Instruction.build_id(&candidate.id)),
+        );
+        for (candidate, status) in cancelled.into_iter().zip(self.order.look_up_ids(&ids).await?) {
+            candidate.is_reusable =
+                matches!(status, IdStatus::Final { position, .. } if position < candidate.position);
+        }
+        Ok(())
     }
 
     /// Looks up the IDs that `list_ids` gives for each search and its candidates, and adds those that are ordered.
     /// Returns the indexes of the searches with an expired ID, which may have been ordered.
     async fn add_candidates(
         &mut self,
-        searches: &[Search<'_>],
+        searches: &[&Search<'_>],
         candidates: &mut [Vec<Candidate>],
-        list_ids: impl Fn(&Search<'_>, &[Candidate]) -> Vec<(Vec<u8>, bool)>,
+        list_ids: impl Fn(usize, &Search<'_>, &[Candidate]) -> Vec<(Vec<u8>, bool)>,
     ) -> Result<BTreeSet<usize>, String> {
         let (mut ids, mut owners, mut expired_indexes) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (index, search) in
             searches.iter().enumerate().filter(|(_, search)| search.refusal.is_none())
         {
-            for (id, is_reusable) in list_ids(search, &candidates[index]) {
+            for (id, is_reusable) in list_ids(index, search, &candidates[index]) {
                 ids.push(id);
                 owners.push((index, is_reusable));
             }

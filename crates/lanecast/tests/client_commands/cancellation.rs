@@ -1,6 +1,6 @@
 //! `cancel` and `lookup` with IDs that are not those of their payments.
 
-use lanecast_ledger::build_claim_id;
+use lanecast_ledger::{Marker, build_claim_id};
 
 use super::*;
 
@@ -70,14 +70,25 @@ fn a_file_with_a_doubtful_row_cancels_nothing() {
 #[test]
 fn a_claimed_reference_is_never_reported_as_cancelled() {
     let fixture = Fixture::start_with_second_rules();
-    assert_eq!(cancel_ids(&fixture, "early", ""), ["cancelled"]);
-    for reference in ["early", "unused"] {
-        let id = String::from_utf8(build_claim_id(reference.as_bytes())).unwrap();
-        let claim = json!({"transaction_id": id, "operation": "cancel"});
+    let submit_claim = |id: Vec<u8>| {
+        let claim =
+            json!({"transaction_id": String::from_utf8(id).unwrap(), "operation": "cancel"});
         fixture.submit_rows("-", &claim.to_string(), 0, "result");
+    };
+    assert_eq!(cancel_ids(&fixture, "early", ""), ["cancelled"]);
+    submit_claim(Marker::Claims.build_id(b""));
+    for (reference, id) in [
+        ("early", build_claim_id(b"early")),
+        ("unused", build_claim_id(b"unused")),
+        ("instruction", Marker::Instruction.build_id(b"instruction")),
+        ("invoice", Marker::Description.build_id(b"invoice")),
+    ] {
+        submit_claim(id);
         let arguments = format!("cancel --client bank-1 {reference}");
         assert_refused(&fixture, &arguments, 1, "reference of a pacs.008");
     }
+    submit_claim(Marker::Release.build_id(b"early"));
+    assert_eq!(cancel_ids(&fixture, "early lost", ""), ["cancelled"; 2]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Cancellations of a payment that is posted under an ID that no search includes. No process runs.
+//! Cancellations of a payment that is posted under a distant or mistyped ID. No process runs.
 
 use lanecast_client::{Client, ClientOptions, Reader};
 use lanecast_ledger::{AccountId, Operation, Rejection};
@@ -38,8 +38,8 @@ async fn mistyped_id_of_a_posted_transaction_is_not_cancelled() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "is cancelled beside the posted one")]
 async fn id_that_is_posted_with_a_distant_date_is_not_cancelled() {
-    let [posted_id, given_id] = [20_000, 20_100].map(|day| BusinessDate(day).scope_id(b"pay-1"));
+    let today = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 86_400) as u16;
+    let [posted_id, given_id] = [828, 728].map(|age| BusinessDate(today - age).scope_id(b"pay-1"));
     assert_not_cancelled(&posted_id, &given_id).await;
 }

@@ -148,6 +148,21 @@ fn only_the_operator_gets_answers_while_the_order_stands_still() {
     }
 }
 
+/// Open bug: to this replica, a restore behind a partition and a lost majority are the same stall.
+#[test]
+#[should_panic(expected = "serves a tail")]
+fn replica_that_may_have_missed_a_restore_serves_no_tail() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.run_rounds(10);
+    cluster.advance_time(10_000);
+    let session = start_tail(&mut cluster, 1, ClientId::OPERATOR, 0);
+    cluster.advance_time(200);
+    let responses = cluster.take_responses(session);
+    let has_rows =
+        responses.iter().any(|response| matches!(response, Response::Transactions { .. }));
+    assert!(!has_rows, "the stalled replica serves a tail");
+}
+
 #[test]
 fn queries_wait_for_their_position_and_are_answered_in_order() {
     let mut cluster = Cluster::new(3, 0);

@@ -1,21 +1,28 @@
 //! The calls of a pacs.008's submission: claims, payments, lookups and reads of single positions.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
+use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
 use lanecast_client::{ClientError, EventReceiver, Reader, Submitter, Tail, open_pipeline};
 use lanecast_iso20022::{
-    AccountMap, Message, Order, Resolution, ResolutionMode, Transfer, resolve_transfers,
+    AccountMap, LegKey, Message, Order, PostedTransfer, Resolution, ResolutionMode, Transfer,
+    resolve_transfers,
 };
+use lanecast_ledger::BusinessDate;
 use lanecast_postings::{Posting, Row};
-use lanecast_protocol::{ClientId, ClusterConfig, Epoch, IdStatus, Position, SubmitStatus};
+use lanecast_protocol::{
+    ClientId, ClusterConfig, ClusterVersion, Epoch, IdStatus, Position, SubmitStatus,
+};
 use lanecast_transport::ClientCredentials;
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 use tokio::time::{Instant, sleep};
 
+use super::posted_transfers::list_posted_transfers;
 use super::submission::{CollectedOutcome, Submission, build_restore_error};
 use super::{CONNECT_TIMEOUT_MAX, QUEUED_ROW_COUNT_MAX};
 use crate::commands::client_flags::ClientFlags;
@@ -23,7 +30,9 @@ use crate::commands::iso_files::check_mapped_accounts;
 use crate::commands::posting_input::InputRow;
 
 /// The most transfers that are resolved together.
-const RESOLUTION_TRANSFER_COUNT_MAX: usize = 1 << 15;
+const RESOLUTION_TRANSFER_COUNT_MAX: usize = 1 << 14;
+/// The number of such groups in progress, so that the claims of one need not wait for the rate limit of the lookups.
+const CONCURRENT_RESOLUTION_COUNT: usize = 3;
 /// A tail is opened again instead of skipping more positions.
 const SKIPPED_POSITION_COUNT_MAX: u64 = 1 << 16;
 const PENDING_ID_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -33,8 +42,10 @@ pub type ClientFiles = (Arc<ClusterConfig>, ClientCredentials);
 /// All its answers are of one epoch. After a restore, each call fails.
 pub struct ClusterOrder {
     submitter: Submitter,
-    events: EventReceiver,
-    reader: Reader,
+    events: Mutex<EventReceiver>,
+    reader: Mutex<Reader>,
+    client_id: ClientId,
+    predates_claims: bool,
     pub epoch: Option<Epoch>,
     deadline: Duration,
 }
@@ -63,40 +74,60 @@ impl ClusterOrder {
         );
         // The ledger requires that the credit account has the currency of the debit account.
         check_mapped_accounts(&mut reader, head, map, &accounts, Some(payer)).await?;
-        Ok(ClusterOrder { submitter, events, reader, epoch, deadline })
+        Ok(ClusterOrder {
+            submitter,
+            events: events.into(),
+            reader: reader.into(),
+            client_id: payer,
+            predates_claims: config.cluster_id.get_initial_cluster_version()
+                == ClusterVersion::FIRST,
+            epoch,
+            deadline,
+        })
     }
 
     /// Fails if a restore may have voided any answer so far.
-    pub fn check_epoch(&self) -> Result<(), ClientError> {
-        let is_restored = self.reader.get_lookup_epoch() != self.epoch
+    pub async fn check_epoch(&self) -> Result<(), ClientError> {
+        let is_restored = self.reader.lock().await.get_lookup_epoch() != self.epoch
             || self.submitter.get_stop_reason() == Some(build_restore_error());
         if is_restored { Err(build_restore_error()) } else { Ok(()) }
     }
 
     /// Advances `progress` by one for each of `transfers`.
     pub async fn resolve_transfers(
-        &mut self,
+        &self,
         message: &Message,
         transfers: &[&Transfer],
         mode: ResolutionMode,
         progress: &ProgressBar,
     ) -> Result<Vec<Option<Resolution>>, String> {
-        let mut resolutions = Vec::with_capacity(transfers.len());
-        for transfers in transfers.chunks(RESOLUTION_TRANSFER_COUNT_MAX) {
-            resolutions.extend(resolve_transfers(self, message, transfers, mode).await?);
+        // A submission that is dropped would leave its events to the next one, so each group runs to its end.
+        let error = RefCell::new(None);
+        let resolve_group = async |transfers: &[&Transfer]| {
+            if error.borrow().is_some() {
+                return Vec::new();
+            }
+            let group = resolve_transfers(&mut &*self, message, transfers, mode).await;
             progress.inc(transfers.len() as u64);
-        }
-        Ok(resolutions)
+            group.map_err(|cause| _ = error.borrow_mut().get_or_insert(cause)).unwrap_or_default()
+        };
+        let groups = stream::iter(transfers.chunks(RESOLUTION_TRANSFER_COUNT_MAX));
+        let resolutions =
+            groups.map(resolve_group).buffered(CONCURRENT_RESOLUTION_COUNT).concat().await;
+        error.into_inner().map_or(Ok(resolutions), Err)
     }
 
     /// Returns the outcomes of all `postings`, or after an error of the first ones. `progress` counts them.
     pub async fn submit_in_order(
-        &mut self,
+        &self,
         postings: Vec<(u64, Posting)>,
         (is_sequential, is_unordered): (bool, bool),
         progress: &ProgressBar,
     ) -> (Vec<CollectedOutcome>, anyhow::Result<()>) {
-        let submitter = self.submitter.clone();
+        if postings.is_empty() {
+            return (Vec::new(), Ok(()));
+        }
+        let (submitter, mut events) = (self.submitter.clone(), self.events.lock().await);
         let mut submission = match Submission::new_collector(
             submitter,
             self.deadline,
@@ -112,7 +143,7 @@ impl ClusterOrder {
         let (sender, receiver) = mpsc::channel(QUEUED_ROW_COUNT_MAX);
         // The receiver is gone only if the submission has already failed.
         std::thread::spawn(move || rows.all(|row| sender.blocking_send(Ok(row)).is_ok()));
-        let outcome = submission.submit_rows(receiver, &mut self.events, progress).await;
+        let outcome = submission.submit_rows(receiver, &mut events, progress).await;
         (submission.into_outcomes(), outcome)
     }
 
@@ -134,7 +165,7 @@ impl ClusterOrder {
     }
 }
 
-impl Order for ClusterOrder {
+impl Order for &ClusterOrder {
     async fn submit_postings(
         &mut self,
         postings: Vec<(u64, Posting)>,
@@ -156,9 +187,11 @@ impl Order for ClusterOrder {
             (Vec::from_iter(0..ids.len()), Instant::now() + self.deadline);
         while !indexes.is_empty() {
             let open_ids = Vec::from_iter(indexes.iter().map(|&index| &ids[index]));
-            let answers = self.reader.look_up_ids_within_rate_limit(None, &open_ids).await;
+            let mut reader = self.reader.lock().await;
+            let answers = reader.look_up_ids_within_rate_limit(None, &open_ids).await;
+            drop(reader);
             let answers = answers.map_err(|error| error.to_string())?;
-            self.check_epoch().map_err(|error| error.to_string())?;
+            self.check_epoch().await.map_err(|error| error.to_string())?;
             indexes.iter().zip(answers).for_each(|(&index, answer)| statuses[index] = answer);
             indexes.retain(|&index| {
                 matches!(statuses[index], IdStatus::Pending | IdStatus::Unavailable)
@@ -187,10 +220,16 @@ impl Order for ClusterOrder {
             open_tail.take_if(|tail| {
                 tail.get_next_position().0 + SKIPPED_POSITION_COUNT_MAX < position.0
             });
-            let tail = open_tail.get_or_insert_with(|| {
-                self.reader.tail_in_epoch(position, self.epoch.unwrap_or_default())
-            });
-            match Self::read_beyond(tail, position, positions, &mut payloads).await {
+            let tail = match &mut open_tail {
+                Some(tail) => tail,
+                None => open_tail.insert(
+                    self.reader
+                        .lock()
+                        .await
+                        .tail_in_epoch(position, self.epoch.unwrap_or_default()),
+                ),
+            };
+            match ClusterOrder::read_beyond(tail, position, positions, &mut payloads).await {
                 Err(ClientError::HistoryUnavailable { earliest_position, .. }) => {
                     (open_tail, history_start) = (None, earliest_position);
                 }
@@ -198,5 +237,20 @@ impl Order for ClusterOrder {
             }
         }
         Ok(payloads)
+    }
+
+    fn predates_claims(&self) -> bool {
+        self.predates_claims
+    }
+
+    async fn list_posted_transfers(
+        &mut self,
+        legs: &BTreeSet<LegKey>,
+        since: BusinessDate,
+        end: Option<Position>,
+    ) -> Result<Vec<PostedTransfer>, String> {
+        let reader = &mut self.reader.lock().await;
+        (list_posted_transfers(reader, self.client_id, legs, since, end).await)
+            .map_err(|error| format!("the payments of earlier releases cannot be read: {error}"))
     }
 }

@@ -8,6 +8,7 @@ mod hold_pacing;
 mod pacs008;
 mod pacs008_answers;
 mod pacs008_ids;
+mod posted_transfers;
 mod submission;
 
 use std::path::PathBuf;

@@ -46,10 +46,10 @@ pub async fn submit_message(arguments: &Arguments, map_path: &Path) -> anyhow::R
         submission.progress.finish_and_clear();
         print_rejection(message, Some(&outcomes), row_format)?
     } else {
-        let mut order = submission.open_order().await.context("nothing was submitted")?;
-        let (mut outcomes, mut outcome) = submission.pay_transfers(&mut order).await;
+        let order = submission.open_order().await.context("nothing was submitted")?;
+        let (mut outcomes, mut outcome) = submission.pay_transfers(&order).await;
         reject_repeated_payments(&mut outcomes);
-        if let Err(error) = order.check_epoch() {
+        if let Err(error) = order.check_epoch().await {
             (outcomes, outcome) = (
                 submission.list_pending_outcomes(SubmitStatus::Unknown, &error.to_string()),
                 Err(error.into()),
@@ -92,7 +92,7 @@ impl MessageSubmission<'_> {
             return vec![None; transfers.len()];
         }
         let resolve_transfers = async {
-            let mut order = self.open_order().await?;
+            let order = self.open_order().await?;
             let resolutions = order.resolve_transfers(
                 &self.message,
                 &transfers,
@@ -130,7 +130,7 @@ impl MessageSubmission<'_> {
     /// Returns an outcome for each transfer, also after an error.
     async fn pay_transfers(
         &self,
-        order: &mut ClusterOrder,
+        order: &ClusterOrder,
     ) -> (Vec<TransferOutcome>, anyhow::Result<()>) {
         let MessageSubmission { arguments, message, progress, .. } = self;
         let transfers = Vec::from_iter(&message.transfers);
@@ -177,7 +177,12 @@ impl MessageSubmission<'_> {
         // A conflict does not tell whether the other payload is the same payment, as after a change of the map.
         let conflicts = Vec::from_iter(conflict_indexes.iter().map(|&index| transfers[index]));
         match order
-            .resolve_transfers(message, &conflicts, ResolutionMode::Read, &ProgressBar::hidden())
+            .resolve_transfers(
+                message,
+                &conflicts,
+                ResolutionMode::Finalize,
+                &ProgressBar::hidden(),
+            )
             .await
         {
             Ok(resolutions) => {

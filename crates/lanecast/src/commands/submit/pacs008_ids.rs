@@ -2,7 +2,7 @@
 
 use anyhow::{anyhow, bail};
 use indicatif::ProgressBar;
-use lanecast_iso20022::{AccountMap, Message, Resolution, ResolutionMode, Transfer};
+use lanecast_iso20022::{AccountMap, Message, Resolution, ResolutionMode, Transfer, release_ids};
 use lanecast_postings::{IdRow, InvalidPosting, Row, escape_message};
 use lanecast_protocol::{Epoch, SubmitStatus};
 
@@ -21,9 +21,8 @@ pub async fn resolve_payment_ids(
     if let Some(error) = message.get_error().filter(|_| claims_references || !is_readable) {
         bail!("{}", escape_message(&error.to_string()));
     }
-    let mut order =
-        ClusterOrder::connect(flags, &flags.identity.load_files()?, map, message).await?;
-    let mut resolve_transfers = async |transfers: &[&Transfer], mode| {
+    let order = ClusterOrder::connect(flags, &flags.identity.load_files()?, map, message).await?;
+    let resolve_transfers = async |transfers: &[&Transfer], mode| {
         let resolutions =
             order.resolve_transfers(message, transfers, mode, &ProgressBar::hidden()).await;
         resolutions.map_err(|cause| anyhow!(cause))
@@ -47,12 +46,17 @@ pub async fn resolve_payment_ids(
                 })
                 .unzip();
         let claimed = resolve_transfers(&transfers, ResolutionMode::Claim).await?;
+        let open_ids = transfers.iter().zip(&claimed).filter_map(|(transfer, resolution)| {
+            let Some(Resolution::Open { id, .. }) = resolution else { return None };
+            Some((transfer.line_number, &id[..]))
+        });
+        release_ids(&mut &order, open_ids).await.map_err(|cause| anyhow!(cause))?;
         open_resolutions
             .into_iter()
             .zip(claimed)
             .for_each(|(resolution, claimed)| *resolution = claimed);
     }
-    order.check_epoch()?;
+    order.check_epoch().await?;
     let rows = message.transfers.iter().zip(resolutions).map(|(transfer, resolution)| Row {
         line_number: transfer.line_number,
         content: select_id(transfer, resolution).map(IdRow::from).map_err(InvalidPosting::from),

@@ -81,6 +81,22 @@ async fn settled_transfer_stays_settled_and_is_not_paid_again() {
     let (report, _) = submit_message(&message, ACCOUNTS, "", 1).await;
     assert!(find_texts(&report, "AddtlInf")[0].contains("was cancelled"), "{report}");
 
+    // Its other references are not IDs.
+    for reference in ["invoice-1", "file-1"] {
+        let (_, errors) = run_client(&format!("cancel {reference}"), 1).await;
+        assert!(errors.contains("a reference of a pacs.008 transfer"), "{errors}");
+    }
+    // A message that arrives after a cancellation leaves that answer unchanged.
+    let (cancelled_row, _) = run_client("cancel pay-4", 0).await;
+    let message = PAYMENTS.replace("pay-1", "pay-4");
+    let (report, _) = submit_message(&message, ACCOUNTS, "", 1).await;
+    assert!(find_texts(&report, "AddtlInf")[0].contains("was cancelled"), "{report}");
+    for command in ["cancel pay-4", "lookup pay-4"] {
+        assert_eq!(run_client(command, 0).await.0, cancelled_row);
+    }
+    let (row, _) = run_client("lookup 5f2b8c1e-5a47-4d09-9b6e-7c1d2e8f4a30", 0).await;
+    assert!(row.contains("cancelled"), "{row}");
+
     let order = cluster.verify_order_with_rules(&[], find_claim_result).await;
     assert!(
         order.balances.contains(&(21, 250)) && order.balances.contains(&(20, 1)),

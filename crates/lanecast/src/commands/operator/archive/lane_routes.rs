@@ -2,9 +2,9 @@
 //! that lane, so another one would order its retry again.
 //!
 //! The archived batches show a changed `home_region`. The archive also records the home regions, since a prune may
-//! leave no batch.
+//! leave no batch. Without either, the operator must state them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -29,20 +29,36 @@ pub struct RouteCheck<'a> {
     first_position: Position,
     has_registry: bool,
     is_recorded: bool,
+    /// Whether the archive has IDs whose batches are pruned, or are before `first_position`.
+    has_unchecked_ids: bool,
+    /// For each bank of the registry: its home region, and the number of its checked transactions.
+    checked_counts: HashMap<ClientId, (String, usize)>,
 }
 
 impl<'a> RouteCheck<'a> {
     /// A client that `registry` lacks may have any one home region.
     pub fn new(config: &'a ClusterConfig, registry: Option<Registry>) -> RouteCheck<'a> {
         let certificates = registry.iter().flat_map(|registry| &registry.certificates);
-        let routers = certificates
+        let clients = certificates
             .filter(|certificate| certificate.identity.cluster_id == config.cluster_id)
-            .filter_map(|certificate| certificate.get_client())
+            .filter_map(|certificate| certificate.get_client());
+        let routers = (clients.clone())
             .map(|client| (client.client_id, vec![config.build_lane_router(client)]));
+        let banks = clients.filter(|client| !client.client_id.may_read_all());
+        let checked_counts =
+            banks.map(|bank| (bank.client_id, (bank.home_region.clone(), 0))).collect();
         let restore = config.restores.iter().rfind(|restore| restore.archive_segment.is_some());
         let first_position = restore.map_or(Position(0), |restore| restore.first_position);
         let (routers, has_registry) = (routers.collect(), registry.is_some());
-        RouteCheck { config, routers, first_position, has_registry, is_recorded: false }
+        RouteCheck {
+            config,
+            routers,
+            first_position,
+            has_registry,
+            is_recorded: false,
+            has_unchecked_ids: false,
+            checked_counts,
+        }
     }
 
     /// Compares the recorded home regions, or without them a sample of the blocks through `head`.
@@ -62,9 +78,37 @@ impl<'a> RouteCheck<'a> {
         Ok(())
     }
 
-    /// Fails if a renamed region would have passed [`RouteCheck::check_archive`]: the batches show which lanes share a
-    /// region, but only the record or the clients' certificates have its name.
-    pub fn require_region_names(&self) -> Result<()> {
+    /// Returns whether the checked batches show that each bank has kept its lanes, or no ID is without its batch.
+    fn covers_all_ids(&self) -> bool {
+        let mut counts = BTreeMap::<&str, usize>::new();
+        for (region, count) in self.checked_counts.values() {
+            *counts.entry(region).or_default() += count;
+        }
+        let is_only_region =
+            |region| self.config.lanes.iter().all(|lane| lane.home_region == region);
+        let is_checked = match counts.is_empty() {
+            true => is_only_region(self.config.lanes[0].home_region.as_str()),
+            false => counts
+                .into_iter()
+                .all(|(region, count)| count >= SAMPLE_TRANSACTION_COUNT || is_only_region(region)),
+        };
+        is_checked || !self.has_unchecked_ids
+    }
+
+    /// Fails if a change may have passed [`RouteCheck::check_archive`], unless `stated_regions` are those of the file.
+    /// The batches show which lanes share a region, but only the record or the clients' certificates have its name.
+    pub fn confirm_home_regions(&mut self, stated_regions: Option<&str>) -> Result<()> {
+        if let Some(stated_regions) = stated_regions {
+            let configured = self.format_home_regions();
+            let stated = Vec::from_iter(stated_regions.split(',').map(str::trim)).join(",");
+            ensure!(
+                stated == configured,
+                "the lanes of the cluster file have home_regions={configured}, but --home-regions is \
+                 {stated}; {ADVICE}"
+            );
+            self.has_unchecked_ids = false;
+            return Ok(());
+        }
         let lanes = &self.config.lanes;
         let has_one_region = lanes.iter().all(|lane| lane.home_region == lanes[0].home_region);
         ensure!(
@@ -74,12 +118,20 @@ impl<'a> RouteCheck<'a> {
              certificate.pem files into it",
             SETTING.get_name()
         );
+        ensure!(
+            self.is_recorded || self.covers_all_ids(),
+            "lanes[].home_region cannot be checked: the archive lacks {}, and has too few batches of \
+             some region's banks. With another value, retries would be paid again. Take the \
+             home_region of each lane, in order, from a cluster file that the nodes have used, and \
+             pass them as --home-regions REGION,REGION,...",
+            SETTING.get_name()
+        );
         Ok(())
     }
 
-    /// Requires that [`RouteCheck::check_archive`] has passed.
+    /// Records nothing that the batches leave unconfirmed. Requires that [`RouteCheck::check_archive`] has passed.
     pub async fn record_home_regions(&self, archive: &Archive) -> Result<()> {
-        if !self.is_recorded {
+        if !self.is_recorded && self.covers_all_ids() {
             archive
                 .record_setting(self.config.cluster_id, SETTING, &self.format_home_regions())
                 .await?;
@@ -109,6 +161,7 @@ impl<'a> RouteCheck<'a> {
                 "lane={lane} has ordered position={position} of client_id={client_id}, but the \
                  cluster file sends that ID to another lane; {ADVICE}"
             );
+            self.checked_counts.entry(client_id).and_modify(|(_, count)| *count += 1);
         }
         Ok(())
     }
@@ -117,6 +170,7 @@ impl<'a> RouteCheck<'a> {
     async fn check_sample(&mut self, archive: &Archive, head: &Arc<Segment>) -> Result<()> {
         let start = archive.retry_request(|| archive.read_archive_start()).await?;
         let start = start.map_or(Position(0), |start| start.position).max(self.first_position);
+        self.has_unchecked_ids = start > Position(0);
         let (mut position, end) = (start.0, head.get_end_position().0);
         let stride = (end.saturating_sub(position) / SAMPLE_BLOCK_COUNT).max(1);
         while position < end {
@@ -151,29 +205,58 @@ fn is_timer(transaction: Transaction<'_>) -> bool {
 #[cfg(test)]
 mod tests {
     use lanecast_archive::SegmentContents;
-    use lanecast_protocol::LaneConfig;
+    use lanecast_protocol::{LaneConfig, Restore};
 
     use super::*;
 
-    /// The archive has neither a block nor the record, as after a prune of 0.4.0.
+    /// The archive has neither a block nor the record, and its IDs are from before a restore, which is as after a
+    /// prune of 0.4.0.
     #[tokio::test]
-    #[should_panic(expected = "accepted_count=2")]
     async fn archive_without_batches_or_a_record_accepts_one_order_of_the_home_regions() {
-        let (archive, mut accepted_count) = (Archive::new_in_memory(), 0);
-        for regions in [["east", "west"], ["west", "east"]] {
+        let archive = Archive::new_in_memory();
+        let is_accepted = async |regions: [&str; 2], stated_regions| {
             let lanes = regions.map(|region| LaneConfig {
                 home_region: region.to_owned(),
                 members: Vec::new(),
                 moves: Vec::new(),
             });
-            let config = ClusterConfig { lanes: lanes.into(), ..Default::default() };
+            let restore = Restore {
+                archive_segment: Some(1),
+                first_position: Position(9),
+                epoch: 1,
+                generation_id: None,
+            };
+            let config = ClusterConfig {
+                lanes: lanes.into(),
+                restores: vec![restore],
+                ..Default::default()
+            };
             let mut contents = SegmentContents::default();
             contents.end.entries.resize(2, Default::default());
             let head = Arc::new(Segment::new(config.cluster_id, None, contents));
             let mut routes = RouteCheck::new(&config, Some(Registry { certificates: Vec::new() }));
             let result = routes.check_archive(&archive, &head).await;
-            accepted_count += usize::from(result.and(routes.require_region_names()).is_ok());
+            let result = result.and_then(|()| routes.confirm_home_regions(stated_regions));
+            // A checkpoint records without a confirmation.
+            if stated_regions.is_none() || result.is_ok() {
+                routes.record_home_regions(&archive).await.unwrap();
+            }
+            result.is_ok()
+        };
+        let (original, changed, stated) = (["east", "west"], ["west", "east"], Some("east, west"));
+        for (regions, stated_regions, expected) in [
+            (changed, None, false),
+            (original, None, false),
+            (changed, stated, false),
+            (original, stated, true),
+            (original, None, true),
+            (changed, Some("west,east"), false),
+        ] {
+            assert_eq!(
+                is_accepted(regions, stated_regions).await,
+                expected,
+                "{regions:?} {stated_regions:?}"
+            );
         }
-        assert!(accepted_count <= 1, "accepted_count={accepted_count}");
     }
 }

@@ -14,6 +14,7 @@ use lanecast_node_storage::{Inventory, LaneRestore, RestoreManifest, list_batch_
 use lanecast_protocol::{ClusterConfig, LaneId, Position, Restore, Role};
 use lanecast_replica::checkpoint::request_checkpoint;
 
+use super::PlanFlags;
 use super::checkpoint_ids::load_ids;
 use super::directories::NodePaths;
 use super::epoch::{NewEpoch, append_first_segment, check_no_writer, draw_generation_id};
@@ -24,18 +25,18 @@ use crate::commands::operator::archive::lane_routes::RouteCheck;
 /// A cluster that orders transactions adds a segment every second.
 const QUIET_DURATION: Duration = Duration::from_secs(3);
 
-/// Starts `epoch` after `last_position`, or else after the end of `archive`. It fills the directories of `nodes` in the same pass.
+/// Starts `epoch` after `plan.to_position`, or else after the end of `archive`. It fills the directories of `nodes` in the same pass.
 pub async fn plan_restore(
     epoch: NewEpoch<'_>,
     archive: &Archive,
-    last_position: Option<u64>,
+    plan: &PlanFlags,
     nodes: &[NodePaths<'_>],
 ) -> Result<()> {
-    let config = epoch.config;
+    let (config, last_position) = (epoch.config, plan.to_position);
     let head = read_quiet_head(&epoch, archive).await.context("nothing was changed")?;
     let mut routes = RouteCheck::new(config, epoch.files.flags.load_registry().ok());
     routes.check_archive(archive, &head).await.context("nothing was changed")?;
-    routes.require_region_names().context("nothing was changed")?;
+    routes.confirm_home_regions(plan.home_regions.as_deref()).context("nothing was changed")?;
     let (head_end, generation_id) = (head.get_end_position(), draw_generation_id());
     let end = last_position.map_or(head_end, |position| Position(position.saturating_add(1)));
     ensure!(

@@ -84,6 +84,9 @@ struct PlanFlags {
     /// Keep the archive only through this position, and move its later segments to discarded/.
     #[arg(long, value_name = "POSITION", requires = "from_archive")]
     to_position: Option<u64>,
+    /// The home_region of each lane before the loss, if the archive cannot show them.
+    #[arg(long, value_name = "REGION,...", requires = "from_archive")]
+    home_regions: Option<String>,
     /// Accept a backup that lacks most members of a lane, and so perhaps some of its last transactions.
     #[arg(long, conflicts_with = "from_archive")]
     allow_minority: bool,
@@ -145,9 +148,7 @@ async fn plan_restore(files: &RestoreFiles, plan: &PlanFlags) -> Result<()> {
     let inventories = files.load_inventories(&config).context("nothing was changed")?;
     let epoch = NewEpoch { config: &config, inventories: &inventories, nodes: &[], files, editor };
     match plan.from_archive {
-        true => {
-            from_archive::plan_restore(epoch, &open_archive(&config)?, plan.to_position, &[]).await
-        }
+        true => from_archive::plan_restore(epoch, &open_archive(&config)?, plan, &[]).await,
         false => cold_backup::plan_restore(epoch, plan).await.map(drop),
     }
 }
@@ -194,10 +195,7 @@ async fn run_all_steps(files: &RestoreFiles, nodes: &NodeFlags, plan: &PlanFlags
         let epoch =
             NewEpoch { config: &config, inventories: &inventories, nodes: &nodes, files, editor };
         match plan.from_archive {
-            true => {
-                from_archive::plan_restore(epoch, &open_archive(&config)?, plan.to_position, &nodes)
-                    .await
-            }
+            true => from_archive::plan_restore(epoch, &open_archive(&config)?, plan, &nodes).await,
             false => {
                 let manifest = cold_backup::plan_restore(epoch, plan).await?;
                 cold_backup::apply_manifest(&config, &manifest, &nodes)
