@@ -6,6 +6,7 @@ mod egress;
 mod feeds;
 mod forward_relay;
 mod forwards;
+mod ingress;
 mod inputs;
 mod poll;
 mod reconfiguration;
@@ -44,6 +45,7 @@ use crate::host_context::HostContext;
 use crate::id_backfill::IdBackfill;
 use crate::id_query::IdQueries;
 use crate::id_tracker::IdTracker;
+use crate::input_controller::InputController;
 use crate::lane::Lane;
 use crate::maintenance::MaintenanceScheduler;
 use crate::order_lag::OrderLagMonitor;
@@ -77,6 +79,8 @@ pub struct LaneHost {
     lane_indexes: Vec<Option<usize>>,
     context: HostContext,
     catch_up: CatchUpScheduler,
+    input: InputController,
+    is_delaying_feeds: bool,
     append_window: AppendWindow,
     gateways: GatewaySchedule,
     /// The other lane nodes of this region.
@@ -127,6 +131,8 @@ impl LaneHost {
             lane_indexes: vec![None; config.lanes.len()],
             unhosted_lanes: recovery.lanes,
             catch_up: CatchUpScheduler::new(),
+            input: InputController::default(),
+            is_delaying_feeds: false,
             append_window: AppendWindow::default(),
             context: HostContext {
                 config: config.clone(),

@@ -3,6 +3,7 @@
 mod leadership;
 mod membership;
 mod output;
+mod starvation;
 mod succession;
 
 use lanecast_protocol::{
@@ -14,6 +15,7 @@ use lanecast_protocol::{
 use self::leadership::Leadership;
 pub use self::membership::configure_member;
 use self::succession::classify_transfer;
+use crate::append_pacer::AppendPacer;
 use crate::consensus::{Member, MemberOutput};
 use crate::disk_check::{DiskCheck, PeerBound};
 use crate::effects::{Consumer, Effects, LaneWrite};
@@ -30,6 +32,9 @@ pub struct Lane {
     id_tracker: IdTracker,
     pub backfill: IdBackfill,
     leadership: Option<Leadership>,
+    pub pacer: AppendPacer,
+    /// The last entry that feeds may send, while this member is starved.
+    feed_end_index: Option<LogIndex>,
     /// Whether followers have left this member as their leader since the last tick.
     was_deposed: bool,
     /// The term and round of the last mark sent to the aggregators.
@@ -66,6 +71,8 @@ impl Lane {
             output: MemberOutput::default(),
             id_tracker,
             leadership: None,
+            pacer: AppendPacer::default(),
+            feed_end_index: None,
             was_deposed: false,
             reported_mark: Default::default(),
             unsynced_bytes: 0,

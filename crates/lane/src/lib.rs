@@ -6,6 +6,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod admission;
+mod append_pacer;
 mod append_window;
 mod catch_up;
 mod clock_sync;
@@ -28,6 +29,7 @@ mod id_command;
 mod id_query;
 mod id_quorum;
 mod id_tracker;
+mod input_controller;
 mod lane;
 mod limits;
 mod link_monitor;

@@ -329,7 +329,8 @@ impl Node {
     /// Sends all that the followers lack. Each read from the disk completes at once.
     fn send_appends(&mut self, output: &mut MemberOutput, effects: &mut Effects) {
         let mut reads = Vec::new();
-        self.member.send_appends(usize::MAX, output, |node, first_index, last_index| {
+        self.member.send_appends(usize::MAX, output, |follower, first_index, last_index| {
+            let node = follower.node;
             reads.push((node, first_index, last_index));
         });
         for &(node, first_index, last_index) in &reads {

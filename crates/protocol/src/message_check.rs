@@ -134,6 +134,8 @@ impl LaneMessage {
             | RelayedQuery { route: crate::ForwardRoute::FromRelay { .. }, .. }
             | RelayedResults { .. }
             | RelayedQueryReply { .. }
+            | AppendDemands(_)
+            | AppendLimits(_)
             | RateReply { .. } => &[Role::Lane],
             RecoveryProbeReply { .. } => &[Role::Lane, Role::Aggregator, Role::Replica],
             Forward { .. } | IdQuery(_) | RelayedQuery { .. } | LinkReply | RelayRequest => {

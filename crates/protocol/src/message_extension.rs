@@ -92,19 +92,20 @@ impl NodeMessage {
         if version >= EXTENSION_VERSION {
             return Some(self);
         }
-        let is_relayed =
-            matches!(self.remove_added_fields(), Some(MessageExtension::Forward { .. }))
-                || matches!(
-                    self,
-                    NodeMessage::Gateway(GatewayMessage::RelayOffer { .. })
-                        | NodeMessage::Lane(
-                            LaneMessage::RelayRequest
-                                | LaneMessage::RelayedResults { .. }
-                                | LaneMessage::RelayedQuery { .. }
-                                | LaneMessage::RelayedQueryReply { .. }
-                        )
-                );
-        (!is_relayed).then_some(self)
+        let is_new = matches!(self.remove_added_fields(), Some(MessageExtension::Forward { .. }))
+            || matches!(
+                self,
+                NodeMessage::Gateway(GatewayMessage::RelayOffer { .. })
+                    | NodeMessage::Lane(
+                        LaneMessage::RelayRequest
+                            | LaneMessage::RelayedResults { .. }
+                            | LaneMessage::RelayedQuery { .. }
+                            | LaneMessage::RelayedQueryReply { .. }
+                            | LaneMessage::AppendDemands(_)
+                            | LaneMessage::AppendLimits(_)
+                    )
+            );
+        (!is_new).then_some(self)
     }
 }
 

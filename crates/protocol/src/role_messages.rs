@@ -105,6 +105,21 @@ pub enum LaneMessage {
     RelayedQuery { route: ForwardRoute, query: IdQuery },
     /// From a leader, for a query that the receiver has relayed.
     RelayedQueryReply { gateway: NodeId, reply: IdQueryReply },
+
+    /// From a leader, repeatedly: its lanes whose voters are no majority without the receiver or another late one.
+    AppendDemands(Vec<(LaneId, AppendDemand)>),
+    /// From a follower, repeatedly while it cannot receive all its lanes: the entry bytes per second that it asks
+    /// for in each lane that it shares with the receiver. A lane that is not listed has no limit.
+    AppendLimits(Vec<(LaneId, u64)>),
+}
+
+/// How much a lane depends on a follower that is late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum AppendDemand {
+    /// The commits wait for another late follower, which this one may overtake.
+    Standby,
+    /// The commits wait for this follower, so the leader ignores its limit.
+    Required,
 }
 
 /// The hop of a gateway's request.

@@ -25,6 +25,8 @@ pub struct Topology {
     /// The members per lane: 1, 3 or 5.
     pub member_count: usize,
     pub lane_node_count: usize,
+    /// Whether each lane's members have the same rank in their regions, so that three nodes share all their lanes.
+    pub has_node_groups: bool,
     pub replica_count: usize,
     /// This many of the last replicas are apply-only.
     pub apply_only_replica_count: usize,
@@ -61,6 +63,7 @@ impl Default for Topology {
             lane_count: 3,
             member_count: 3,
             lane_node_count: 3,
+            has_node_groups: false,
             replica_count: 3,
             apply_only_replica_count: 0,
             shard_replica_count: 0,
@@ -148,6 +151,13 @@ impl Topology {
         };
         config.lanes = place_lanes(&config, self.lane_count, self.member_count)
             .unwrap_or_else(|error| panic!("invalid topology: {error}"));
+        for lane in config.lanes.iter_mut().filter(|_| self.has_node_groups) {
+            let region_count = self.region_count as u16;
+            let first_id = 1 + (lane.members[0].0 - 1) / region_count * region_count;
+            lane.members
+                .iter_mut()
+                .for_each(|node| node.0 = first_id + (node.0 - 1) % region_count);
+        }
         config
     }
 }

@@ -195,11 +195,18 @@ impl Log {
         index.0 + LIVE_ENTRY_COUNT < self.commit_index.min(self.synced_index).0
     }
 
+    /// Returns the number of entries through `commit_index` that this log lacks, or zero if they are only live
+    /// traffic.
+    pub fn count_backlog_entries(&self, commit_index: LogIndex) -> u64 {
+        let missing_count = commit_index.0.saturating_sub(self.last.id.index.0);
+        if missing_count > LIVE_ENTRY_COUNT { missing_count } else { 0 }
+    }
+
     /// Returns about the size of the entries through `commit_index` that this log lacks, from that of its last
     /// ones. Returns zero if they are only live traffic.
     pub fn estimate_backlog_bytes(&self, commit_index: LogIndex) -> usize {
-        let missing_count = commit_index.0.saturating_sub(self.last.id.index.0);
-        if missing_count <= LIVE_ENTRY_COUNT {
+        let missing_count = self.count_backlog_entries(commit_index);
+        if missing_count == 0 {
             return 0;
         }
         let entries = self.iter_after(LogIndex(0)).rev().take(LIVE_ENTRY_COUNT as usize);

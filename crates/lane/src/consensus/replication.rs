@@ -49,6 +49,8 @@ pub struct FollowerProgress {
     in_flight: VecDeque<(LogIndex, usize)>,
     in_flight_bytes: usize,
     is_waiting_for_disk: bool,
+    /// What may still be sent, if the follower has a limit. Negative after an entry that was larger.
+    allowance_bytes: Option<i64>,
 }
 
 impl FollowerProgress {
@@ -63,6 +65,7 @@ impl FollowerProgress {
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
             is_waiting_for_disk: false,
+            allowance_bytes: None,
         }
     }
 
@@ -86,6 +89,12 @@ impl FollowerProgress {
         self.next_index > last_index
     }
 
+    /// Returns the size at which the follower's next message ends, which is zero while its limit allows none.
+    pub fn get_message_bytes_max(&self) -> usize {
+        let clamp_bytes = |bytes: i64| bytes.clamp(0, MESSAGE_ENTRY_BYTES as i64) as usize;
+        self.allowance_bytes.map_or(MESSAGE_ENTRY_BYTES, clamp_bytes)
+    }
+
     /// Ends a read, and continues after `last_index`. Returns whether that skips any entry.
     pub(super) fn skip_entries(&mut self, last_index: LogIndex) -> bool {
         let is_skipping = !self.has_been_sent(last_index);
@@ -100,6 +109,7 @@ impl FollowerProgress {
         self.next_index = last_index.next();
         self.in_flight.push_back((last_index, byte_count));
         self.in_flight_bytes += byte_count;
+        self.allowance_bytes = self.allowance_bytes.map(|bytes| bytes - byte_count as i64);
         let message = ConsensusMessage::Append { term, rewind_count: self.rewind_count, entries };
         output.messages.push((self.node, message));
     }
@@ -157,25 +167,35 @@ impl Member {
         );
     }
 
+    /// Adds the first of `refill` to the allowance of the follower `node`, up to the second. `None` ends its limit.
+    pub fn refill_allowance(&mut self, node: NodeId, refill: Option<(u32, u32)>) {
+        if let Some(FollowerProgress { allowance_bytes, .. }) = self.state.find_follower(node) {
+            *allowance_bytes = refill.map(|(byte_count, bytes_max)| {
+                (allowance_bytes.unwrap_or(0) + i64::from(byte_count)).min(bytes_max.into())
+            });
+        }
+    }
+
     /// Sends each follower its next entries, with about `window_bytes` in flight at most. Evicted
     /// and historical entries are requested with `read_from_disk(follower, first_index, last_index)`.
     pub fn send_appends(
         &mut self,
         window_bytes: usize,
         output: &mut MemberOutput,
-        mut read_from_disk: impl FnMut(NodeId, LogIndex, LogIndex),
+        mut read_from_disk: impl FnMut(&FollowerProgress, LogIndex, LogIndex),
     ) {
         let MemberState::Leader { followers } = &mut self.state else { return };
         for follower in followers {
             while follower.next_index <= self.log.get_last().id.index
                 && follower.in_flight_bytes < window_bytes
                 && !follower.is_waiting_for_disk
+                && follower.get_message_bytes_max() > 0
             {
-                match self.log.read_entries(follower.next_index, MESSAGE_ENTRY_BYTES) {
+                match self.log.read_entries(follower.next_index, follower.get_message_bytes_max()) {
                     LogRead::Cached(entries) => follower.send_entries(self.term, entries, output),
                     LogRead::Deferred { last_index } => {
                         follower.is_waiting_for_disk = true;
-                        read_from_disk(follower.node, follower.next_index, last_index);
+                        read_from_disk(follower, follower.next_index, last_index);
                     }
                 }
             }

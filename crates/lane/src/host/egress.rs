@@ -44,7 +44,7 @@ fn has_late_backlog(member: &Member, peers: &PeerMonitor) -> bool {
 }
 
 impl LaneHost {
-    fn get_path_rise(&self, node: NodeId) -> Duration {
+    pub(super) fn get_path_rise(&self, node: NodeId) -> Duration {
         self.get_round_trip_rise(node).min(PATH_RISE_MAX)
     }
 

@@ -1,14 +1,14 @@
 //! Routes network inputs to the lanes and services of a node.
 
 use lanecast_protocol::{
-    AggregatorMessage, Endpoint, ForwardRoute, GatewayMessage, Input, LaneMessage, MemberId,
-    ReplicaMessage, Request, Role, RoleStatus, Stage, Timestamp,
+    AggregatorMessage, ConsensusMessage, Endpoint, ForwardRoute, GatewayMessage, Input,
+    LaneMessage, MemberId, ReplicaMessage, Request, Role, RoleStatus, Stage, Timestamp,
 };
 
 use super::LaneHost;
 use super::forward_relay::{ReplyPath, relay_request};
 use super::forwards::ForwardRequest;
-use crate::catch_up::ChunkRequest;
+use crate::catch_up::{ChunkRequest, count_entry_bytes};
 use crate::effects::Effects;
 use crate::forced_recovery::list_lane_batches;
 use crate::host_context::HostContext;
@@ -87,6 +87,9 @@ impl LaneHost {
                 let sender = (MemberId { node: source.node, incarnation }, readiness);
                 let is_id_queue_full = self.id_queue_bytes > ID_QUEUE_BYTES_MAX;
                 if let Some(&Some(index)) = self.lane_indexes.get(lane.to_index()) {
+                    if let ConsensusMessage::Append { entries, .. } = &message {
+                        self.input.record_append(lane, count_entry_bytes(entries));
+                    }
                     self.lanes[index].handle_message(
                         now,
                         sender,
@@ -200,6 +203,12 @@ impl LaneHost {
             }
             LaneMessage::Health(report) => {
                 self.handle_health_report(now, source.node, report, &mut effects.outbox);
+            }
+            LaneMessage::AppendDemands(demands) => {
+                self.handle_append_demands(now, source.node, demands);
+            }
+            LaneMessage::AppendLimits(limits) => {
+                self.handle_append_limits(now, source.node, limits)
             }
             LaneMessage::RetentionHold { last_indexes } => {
                 self.maintenance.retention.handle_hold(now, source.node, last_indexes);

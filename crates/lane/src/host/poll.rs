@@ -77,6 +77,7 @@ impl LaneHost {
         self.context.update_commit_time(now);
         // The round's appends are sent first. Their sync causes the poll that starts the reads.
         self.divide_egress(now, ended_round);
+        self.divide_ingress(now, ended_round, &mut effects.outbox);
         let has_leadership_changed = self.update_leaderships(now, ended_round);
         let has_health_changed = self.disk_check.is_none() && self.update_health(now);
         if self.disk_check.is_none() {

@@ -48,6 +48,10 @@ impl LaneHost {
         if !report.is_urgent && report.interval_us <= convert_to_us(context.ticks.get_interval()) {
             outbox.record_stage(Stage::PeerTransit, delay, 1);
         }
+        if !report.is_urgent {
+            let interval = Duration::from_micros(report.interval_us.into());
+            self.input.record_report(now, source, delay, interval);
+        }
         if let Some(echoed_stamp) = report.echoed_stamp {
             context.record_clock_sample(now, source, echoed_stamp, report.stamp.unix_ms);
         }
@@ -142,7 +146,8 @@ impl LaneHost {
             overdue_percent: health.stutter.get_overdue_percent(),
             sync_wait_us,
             is_degraded: health.is_degraded(),
-            is_catching_up: self.lanes.iter().any(|lane| lane.is_catching_up()),
+            is_catching_up: self.input.is_limiting()
+                || self.lanes.iter().any(|lane| lane.is_catching_up()),
             is_saturated: self.append_window.is_saturated(),
             complete_round: order.get_end().round,
             gateway_count: links.count_gateways(),

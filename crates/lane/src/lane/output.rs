@@ -8,7 +8,6 @@ use super::Lane;
 use crate::IdCommand;
 use crate::effects::{Consumer, DiskRead, Effects, LaneWrite};
 use crate::host_context::HostContext;
-use crate::limits::MESSAGE_ENTRY_BYTES;
 
 impl Lane {
     /// Moves all pending work into `effects`. Returns the lowest index whose entry was replaced.
@@ -20,13 +19,13 @@ impl Lane {
     ) -> Option<LogIndex> {
         let (limits, synced_records) = (context.limits, context.synced_records);
         let lane = self.member.get_lane();
-        self.member.send_appends(limits.window_bytes, &mut self.output, |node, first, last| {
-            let consumer = Consumer::Follower(node);
+        self.member.send_appends(limits.window_bytes, &mut self.output, |peer, first, last| {
+            let consumer = Consumer::Follower(peer.node);
             effects.disk_reads.push(DiskRead {
                 lane,
                 first_index: first,
                 last_index: last,
-                bytes_max: MESSAGE_ENTRY_BYTES,
+                bytes_max: peer.get_message_bytes_max(),
                 consumer,
                 is_paced: false,
             });

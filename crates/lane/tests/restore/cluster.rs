@@ -358,7 +358,9 @@ fn close_round(
             .for_each(|node| leader.probe_follower(node, output));
     }
     let mut reads = Vec::new();
-    leader.send_appends(usize::MAX, output, |node, first_index, _| reads.push((node, first_index)));
+    leader.send_appends(usize::MAX, output, |peer, first_index, _| {
+        reads.push((peer.node, first_index))
+    });
     for (node, first_index) in reads {
         let entries = leader.get_log().iter_after(LogIndex(first_index.0 - 1)).cloned().collect();
         leader.handle_disk_read(node, entries, output);

@@ -45,5 +45,6 @@ mod slow_leader;
 mod slow_node;
 mod snapshots;
 mod sources;
+mod starved_members;
 mod support;
 mod unreachable_leader;

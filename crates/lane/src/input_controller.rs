@@ -1,0 +1,292 @@
+//! Divides the input of a follower that cannot receive all of its lanes, whether its link or its CPU is the cause.
+//!
+//! While its appends queue, the node sets a budget that keeps the queue short, and gives it first to the lanes
+//! that depend on it. Each leader gets the limits of its lanes, and ignores one while its commits need this node; see
+//! [`crate::append_pacer`] and `journal/append-limits.md`.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lanecast_protocol::{AppendDemand, LaneId, NodeId, Timestamp};
+
+/// The time between two updates of the demands and the limits.
+const UPDATE_INTERVAL: Duration = Duration::from_millis(30);
+/// A demand expires after this time without a renewal, and the end of the limits is repeated for as long.
+const LEASE: Duration = Duration::from_millis(500);
+/// A connection's delay is the least of this many intervals, so a pause of either node is no queue.
+const DELAY_INTERVAL_COUNT: usize = 3;
+/// The queues that start the limits: for a lane with a demand or on a degraded node, and otherwise.
+const DEMAND_QUEUE_MAX: Duration = Duration::from_millis(30);
+const QUEUE_MAX: Duration = Duration::from_millis(100);
+/// The queues that the limits maintain: for a lane with a demand, and for any other.
+const DEMAND_QUEUE_TARGET: Duration = Duration::from_millis(10);
+const QUEUE_TARGET: Duration = Duration::from_millis(40);
+/// The time constant with which a longer queue is drained. It is above twice the delay of the feedback.
+const DRAIN_TIME: Duration = Duration::from_millis(400);
+/// The time constant of the received rates.
+const RATE_AVERAGING_TIME: Duration = Duration::from_millis(150);
+/// Without a queue the budget doubles in this time, and then faster: its exponent is the square of the time.
+const DOUBLING_TIME: Duration = Duration::from_millis(1200);
+const CAPACITY_BYTES_PER_S_MIN: f64 = 16_384.0;
+/// A node that can receive two lanes copies this many entries of one in under 1.5 s, with the default rounds.
+const SHORT_BACKLOG_COUNT: u64 = 350;
+/// A queue that outlasts itself twice and this time is a longer path: without a required lane, and with one.
+const PATH_CHANGE_TIME: Duration = Duration::from_secs(1);
+const REQUIRED_PATH_CHANGE_TIME: Duration = Duration::from_secs(10);
+
+/// A lane in which this node is a follower.
+pub struct FollowedLane {
+    pub lane: LaneId,
+    pub leader: Option<Leader>,
+    /// The committed entries that this node lacks, or zero if they are only live traffic.
+    pub backlog_count: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Leader {
+    pub node: NodeId,
+    pub is_silent: bool,
+    /// What it reports as its own lateness.
+    pub lateness: Duration,
+    /// By how much small messages to its region take longer than they did.
+    pub path_rise: Duration,
+}
+
+/// A lane's leader, and the queue of its appends beyond the ambient delay.
+struct LaneQueue {
+    leader: Leader,
+    demand: Option<AppendDemand>,
+    duration: Duration,
+}
+
+/// The delay of the appends from one node, which is that of the health reports behind them.
+#[derive(Default)]
+struct Connection {
+    /// When the last report would have arrived without a delay.
+    undelayed_arrival: Timestamp,
+    report_interval: Duration,
+    /// The least delay of the current interval, and those of the last ones.
+    current_delay: Option<Duration>,
+    delays: [Duration; DELAY_INTERVAL_COUNT],
+    /// The part of the delay that no limit has shortened.
+    path_delay: Duration,
+    /// Since when the queue has been above its target under limits.
+    queued_since: Option<Timestamp>,
+}
+
+impl Connection {
+    fn finish_interval(&mut self, now: Timestamp) {
+        let overdue_time = now.duration_since(self.undelayed_arrival + self.report_interval);
+        self.delays.rotate_right(1);
+        self.delays[0] = self.current_delay.take().unwrap_or(overdue_time);
+        self.path_delay = self.path_delay.min(self.get_delay());
+    }
+
+    fn get_delay(&self) -> Duration {
+        self.delays.into_iter().min().unwrap_or_default()
+    }
+
+    fn get_queue(&self) -> Duration {
+        self.get_delay() - self.path_delay
+    }
+}
+
+#[derive(Default)]
+struct LaneInput {
+    interval_bytes: usize,
+    bytes_per_s: f64,
+    /// The last demand and the end of its lease.
+    demand: Option<(AppendDemand, Timestamp)>,
+}
+
+/// What the last queue has shown.
+struct Saturation {
+    capacity_bytes_per_s: f64,
+    time: Timestamp,
+}
+
+#[derive(Default)]
+pub struct InputController {
+    connections: BTreeMap<NodeId, Connection>,
+    lanes: BTreeMap<LaneId, LaneInput>,
+    /// Present while the input is limited.
+    saturation: Option<Saturation>,
+    release_end: Timestamp,
+    updated_at: Timestamp,
+}
+
+/// Returns whether some lane's appends queue, and its leader is not the cause: it is on time, or the appends of
+/// most lanes queue.
+fn is_starved(queues: &[LaneQueue], is_degraded: bool) -> bool {
+    queues.iter().any(|&LaneQueue { leader, demand, duration }| {
+        let queue_max = if demand.is_some() || is_degraded { DEMAND_QUEUE_MAX } else { QUEUE_MAX };
+        let queued_count = queues.iter().filter(|other| 4 * other.duration > duration).count();
+        duration > queue_max && (2 * leader.lateness < duration || 2 * queued_count > queues.len())
+    })
+}
+
+impl InputController {
+    /// Records a health report that followed the appends of `source`, and took `delay` longer than its path.
+    pub fn record_report(
+        &mut self,
+        now: Timestamp,
+        source: NodeId,
+        delay: Duration,
+        report_interval: Duration,
+    ) {
+        let connection = self.connections.entry(source).or_default();
+        connection.undelayed_arrival = Timestamp(now.0.saturating_sub(delay.as_micros() as u64));
+        connection.report_interval = report_interval;
+        connection.current_delay = Some(connection.current_delay.unwrap_or(delay).min(delay));
+    }
+
+    pub fn record_append(&mut self, lane: LaneId, byte_count: usize) {
+        self.lanes.entry(lane).or_default().interval_bytes += byte_count;
+    }
+
+    pub fn record_demand(&mut self, now: Timestamp, lane: LaneId, demand: AppendDemand) {
+        self.lanes.entry(lane).or_default().demand = Some((demand, now + LEASE));
+    }
+
+    pub fn is_limiting(&self) -> bool {
+        self.saturation.is_some()
+    }
+
+    pub fn is_update_due(&self, now: Timestamp) -> bool {
+        now >= self.updated_at + UPDATE_INTERVAL
+    }
+
+    /// Returns the limits of `followed` while the input is limited, and then for a while an empty map.
+    ///
+    /// Queues of up to `ambient_delay` are not this node's: most nodes have them, and each must then keep up with
+    /// all of its lanes.
+    pub fn update_limits(
+        &mut self,
+        now: Timestamp,
+        followed: Vec<FollowedLane>,
+        ambient_delay: Duration,
+        is_degraded: bool,
+    ) -> Option<BTreeMap<LaneId, u64>> {
+        let received_bytes_per_s = self.finish_interval(now);
+        let mut queues = Vec::from_iter(followed.iter().filter_map(|lane| {
+            let leader = lane.leader?;
+            let duration = self.connections.get(&leader.node)?.get_queue();
+            let (demand, duration) =
+                (self.find_demand(lane.lane), duration.saturating_sub(ambient_delay));
+            Some(LaneQueue { leader, demand, duration })
+        }));
+        // One large message in a queue that the connections share makes all leaders silent.
+        if !self.is_limiting() || queues.iter().any(|queue| !queue.leader.is_silent) {
+            queues.retain(|queue| !queue.leader.is_silent);
+        }
+        if !self.is_limiting() && !is_starved(&queues, is_degraded) {
+            return (now < self.release_end).then(BTreeMap::new);
+        }
+        let excess = self.measure_excess(now, &queues);
+        self.release_end = now + LEASE;
+        let budget = self.update_budget(now, excess, received_bytes_per_s);
+        Some(budget.map(|budget| self.divide_budget(budget, followed)).unwrap_or_default())
+    }
+
+    /// Gives each lane what those before it leave, the lanes with a demand first.
+    ///
+    /// The others get equal shares while every backlog is short, so that no failure of another member stops the
+    /// order for long. Beyond that the least backlog comes first, so that some lanes keep their redundancy.
+    fn divide_budget(&self, budget: f64, mut followed: Vec<FollowedLane>) -> BTreeMap<LaneId, u64> {
+        followed.sort_by_key(|lane| {
+            (Reverse(self.find_demand(lane.lane)), lane.backlog_count, lane.lane)
+        });
+        let mut free_bytes_per_s = budget;
+        let are_shares_equal =
+            followed.iter().all(|lane| lane.backlog_count <= SHORT_BACKLOG_COUNT);
+        let remaining_counts = (1..=followed.len()).rev();
+        let limits =
+            followed.into_iter().zip(remaining_counts).map(|(followed, remaining_count)| {
+                let FollowedLane { lane, leader, backlog_count } = followed;
+                let demand = self.find_demand(lane);
+                let share_count =
+                    if are_shares_equal && demand.is_none() { remaining_count } else { 1 };
+                let limit = free_bytes_per_s / share_count as f64;
+                let uses_whole_limit =
+                    backlog_count > 0 && leader.is_some() && demand != Some(AppendDemand::Required);
+                let used_bytes_per_s = match uses_whole_limit {
+                    true => limit,
+                    false => self.lanes.get(&lane).map_or(0.0, |input| input.bytes_per_s),
+                };
+                free_bytes_per_s = (free_bytes_per_s - used_bytes_per_s).max(0.0);
+                (lane, limit as u64)
+            });
+        limits.collect()
+    }
+
+    /// Returns the received rate of all lanes.
+    fn finish_interval(&mut self, now: Timestamp) -> f64 {
+        let elapsed = now.duration_since(std::mem::replace(&mut self.updated_at, now));
+        self.connections.values_mut().for_each(|connection| connection.finish_interval(now));
+        let weight = elapsed.div_duration_f64(RATE_AVERAGING_TIME).min(1.0);
+        for input in self.lanes.values_mut() {
+            let sample = std::mem::take(&mut input.interval_bytes) as f64 / elapsed.as_secs_f64();
+            input.bytes_per_s += weight * (sample - input.bytes_per_s);
+            input.demand.take_if(|&mut (_, lease_end)| now >= lease_end);
+        }
+        self.lanes.values().map(|input| input.bytes_per_s).sum()
+    }
+
+    fn find_demand(&self, lane: LaneId) -> Option<AppendDemand> {
+        self.lanes.get(&lane)?.demand.map(|(demand, _)| demand)
+    }
+
+    /// Returns by how much the worst queue exceeds its target.
+    fn measure_excess(&mut self, now: Timestamp, queues: &[LaneQueue]) -> Duration {
+        let has_required_lane =
+            queues.iter().any(|queue| queue.demand == Some(AppendDemand::Required));
+        let mut excesses = BTreeMap::<NodeId, (Duration, Duration)>::new();
+        for LaneQueue { leader, demand, duration } in queues {
+            let target = if demand.is_some() { DEMAND_QUEUE_TARGET } else { QUEUE_TARGET };
+            let worst = excesses.entry(leader.node).or_default();
+            *worst = (worst.0.max(duration.saturating_sub(target)), leader.path_rise);
+        }
+        for (node, connection) in &mut self.connections {
+            let (excess, path_rise) = excesses.get(node).copied().unwrap_or_default();
+            connection.queued_since =
+                (!excess.is_zero()).then(|| connection.queued_since.unwrap_or(now));
+            // A required lane has no limit, so its own queue may last. Only small messages tell the difference.
+            let (change_time, path_delay_max) = match has_required_lane {
+                true => (REQUIRED_PATH_CHANGE_TIME, path_rise),
+                false => (PATH_CHANGE_TIME, Duration::MAX),
+            };
+            let delay = connection.get_delay();
+            if connection.queued_since.is_some_and(|time| now >= time + change_time + 2 * delay) {
+                connection.path_delay = delay.min(path_delay_max);
+            }
+        }
+        excesses.into_values().map(|(excess, _)| excess).max().unwrap_or_default()
+    }
+
+    /// Returns the rate for all lanes together, or ends the limits once the lanes leave half of it unused.
+    fn update_budget(
+        &mut self,
+        now: Timestamp,
+        excess: Duration,
+        received_bytes_per_s: f64,
+    ) -> Option<f64> {
+        if !excess.is_zero() {
+            let capacity_bytes_per_s = received_bytes_per_s.max(CAPACITY_BYTES_PER_S_MIN);
+            if self.saturation.replace(Saturation { capacity_bytes_per_s, time: now }).is_none() {
+                tracing::warn!(?excess, "input limited");
+            }
+            return Some(
+                capacity_bytes_per_s * (1.0 - excess.div_duration_f64(DRAIN_TIME)).max(0.0),
+            );
+        }
+        let Saturation { capacity_bytes_per_s, time } = *self.saturation.as_ref()?;
+        let age = now.duration_since(time).div_duration_f64(DOUBLING_TIME);
+        let budget = capacity_bytes_per_s * (age * age).exp2();
+        if age > 1.0 && budget > 4.0 * received_bytes_per_s {
+            tracing::info!("input no longer limited");
+            self.saturation = None;
+        }
+        self.is_limiting().then_some(budget)
+    }
+}

@@ -1,0 +1,53 @@
+//! What a lane does while one of its members is starved: its leader paces that follower, and the follower itself
+//! sends its readers to other members.
+
+use lanecast_protocol::{LogIndex, Round, Timestamp};
+
+use super::Lane;
+use crate::append_pacer::Timeliness;
+use crate::host_context::HostContext;
+use crate::peer_monitor::Suspicion;
+
+impl Lane {
+    /// Call it once per tick, before the round's entry is sent.
+    pub fn pace_followers(&mut self, now: Timestamp, context: &HostContext) {
+        let (own_node, leadership) = (self.member.get_id().node, self.leadership.as_ref());
+        self.pacer.pace_followers(now, &mut self.member, |node| {
+            let excess = leadership.map(|state| state.replication.get_excess(node, context));
+            if node != own_node && context.peers.find_suspicion(node) == Some(Suspicion::Silent) {
+                Timeliness::Silent
+            } else if excess > Some(context.peers.get_timeout_min()) {
+                Timeliness::Late
+            } else {
+                Timeliness::OnTime
+            }
+        });
+    }
+
+    /// Returns the number of committed entries that this follower lacks, or zero if they are only live traffic.
+    pub fn count_backlog_entries(&self) -> u64 {
+        self.member.get_log().count_backlog_entries(self.leader_commit_index)
+    }
+
+    /// Hides the entries after `last_round` from feeds, provided that another member hides none.
+    pub fn limit_feeds(&mut self, last_round: Option<Round>, context: &HostContext) {
+        let (log, leader) = (self.member.get_log(), self.member.get_leader());
+        // A degraded leader hides entries only if it has a healthy follower.
+        let can_feed = |node| {
+            context.peers.find_live_report(node).is_some_and(|report| {
+                !report.is_catching_up && (!report.is_degraded || leader == Some(node))
+            })
+        };
+        let last_round = last_round.filter(|_| self.member.iter_peers().any(can_feed));
+        self.feed_end_index = last_round.and_then(|round| {
+            let entries = log.iter_after(LogIndex(0)).rev().take_while(|entry| entry.round > round);
+            entries.last().map(|entry| LogIndex(entry.index.0 - 1))
+        });
+    }
+
+    /// Returns the last entry that feeds may send.
+    pub fn get_feed_end_index(&self) -> LogIndex {
+        let last_index = self.member.get_log().get_last().id.index;
+        self.feed_end_index.map_or(last_index, |index| index.min(last_index))
+    }
+}
