@@ -82,7 +82,7 @@ impl Lookahead {
         // After a pause of the leader, the replies are still unread.
         let present_wait = (self.ticks.get(self.count_ticks_through(voter.synced_index)))
             .map_or(Duration::ZERO, |tick| running_time.duration_since(tick.reply_time));
-        let wait = recurring_wait.saturating_sub(self.round_duration).max(present_wait);
+        let wait = recurring_wait.max(present_wait);
         wait.saturating_sub(round_trip).min(DELAY_MAX)
     }
 
@@ -100,8 +100,14 @@ impl Lookahead {
         self.voters.values_mut().for_each(|voter| voter.waits.clear());
     }
 
-    /// Records that `node` has synced the log through `index`.
-    pub fn record_sync(&mut self, now: Timestamp, node: NodeId, index: LogIndex) {
+    /// Records that `node` has synced the log through `index`, and has waited for up to `deferral` before saying so.
+    pub fn record_sync(
+        &mut self,
+        now: Timestamp,
+        node: NodeId,
+        index: LogIndex,
+        deferral: Duration,
+    ) {
         let previous_index = self.voters.entry(node).or_default().synced_index;
         if index == previous_index {
             return;
@@ -114,7 +120,8 @@ impl Lookahead {
         });
         let VoterWaits { synced_index, waits } = self.voters.entry(node).or_default();
         *synced_index = index;
-        waits.extend(round_ends.take(BURST_COUNT_MAX).map(|end| now.duration_since(end)));
+        waits
+            .extend(round_ends.take(BURST_COUNT_MAX).map(|end| now.duration_since(end + deferral)));
         waits.drain(..waits.len().saturating_sub(SAMPLE_COUNT_MAX));
     }
 }
@@ -152,7 +159,7 @@ mod tests {
                 synced_count += (tick_rounds[synced_count..].iter())
                     .take_while(|&&tick| tick + count_reply_rounds(tick) <= round)
                     .count();
-                lookahead.record_sync(now, NODE, LogIndex(synced_count as u64));
+                lookahead.record_sync(now, NODE, LogIndex(synced_count as u64), ROUND);
             }
             lookahead.get_duration().as_millis()
         };

@@ -184,10 +184,18 @@ impl Lane {
     }
 
     /// Passes the voters' progress to the lookahead, if this member leads.
-    pub(super) fn record_syncs(&mut self, now: Timestamp) {
+    pub(super) fn record_syncs(&mut self, now: Timestamp, context: &HostContext) {
         let Some(Leadership { lookahead, .. }) = &mut self.leadership else { return };
         for &voter in self.member.get_log().get_voters() {
-            lookahead.record_sync(now, voter.node, self.member.get_synced_index_of(voter));
+            // A follower's mark leaves at once, but its reply waits for its tick.
+            let is_follower = voter != self.member.get_id();
+            let deferral = context.config.get_round_duration() * u32::from(is_follower);
+            lookahead.record_sync(
+                now,
+                voter.node,
+                self.member.get_synced_index_of(voter),
+                deferral,
+            );
         }
     }
 

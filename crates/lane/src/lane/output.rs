@@ -30,7 +30,7 @@ impl Lane {
                 is_paced: false,
             });
         });
-        self.record_syncs(now);
+        self.record_syncs(now, context);
         self.issue_id_commands(&mut effects.id_commands);
         self.member.evict_entries(if self.is_dormant() { 0 } else { limits.cache_bytes });
 
