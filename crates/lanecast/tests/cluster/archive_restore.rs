@@ -5,9 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use lanecast_client::{ClientError, ClientOptions};
-use lanecast_protocol::{
-    ClusterConfig, Epoch, HistoryPolicy, IdTime, Position, Restore, SubmitStatus,
-};
+use lanecast_protocol::{ClusterConfig, Epoch, HistoryPolicy, IdTime, Position, Restore};
 use lanecast_transport::load_cluster_config;
 
 use crate::archive::{REPLICA_NAMES, build_retention, trim_first_positions, wait_until_archived};
@@ -131,8 +129,7 @@ async fn cluster_that_is_destroyed_under_load_continues_from_its_archive() {
         Call { result: Some(result), ..call }
     }));
     cluster.assert_deduplication(&kept_calls, &build_client_options()).await;
-    // The lanes of the node that started empty return to it. A call that is resent during such a
-    // transfer gets `unknown` instead of `too_old`, or `duplicate` instead of `ordered`.
+    // The lanes of the node that started empty return to it.
     cluster.wait_until_ready().await.unwrap();
     assert_too_old(&cluster, &expired_postings).await;
     let command = "lookup --owner 1 --format jsonl trimmed-0";
@@ -144,12 +141,10 @@ async fn cluster_that_is_destroyed_under_load_continues_from_its_archive() {
         output.contains(&format!("\"position\":{}", call.unwrap().status.get_position().unwrap())),
         "{output}"
     );
-    let retries = cluster.submit_postings(lost_calls.into_iter().map(|call| call.posting)).await;
+    let retries =
+        cluster.submit_new_postings(lost_calls.into_iter().map(|call| call.posting)).await;
     for call in &retries {
-        assert!(
-            matches!(call.status, SubmitStatus::Ordered(position) if position >= first_position),
-            "{call:?}"
-        );
+        assert!(call.status.get_position() >= Some(first_position), "{call:?}");
     }
     let new_times = cluster.read_commit_times().await;
     assert!(

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use lanecast_protocol::{HistoryPolicy, Position, Role, SubmitStatus};
+use lanecast_protocol::{HistoryPolicy, Position, Role};
 use tokio::process::Command;
 
 use crate::archive::{build_retention, trim_first_positions, wait_until_archived};
@@ -106,9 +106,7 @@ async fn cold_backup_restores_the_order_up_to_its_position() {
         run_manual_block(BACK_UP, &directory.get_node_data_path(name)).await;
         cluster.restart_node(name).unwrap();
     }
-    let retries = cluster.submit_postings(lost_postings).await;
-    assert!(retries.iter().all(|call| matches!(call.status, SubmitStatus::Ordered(_))));
-    calls.extend(retries);
+    calls.extend(cluster.submit_new_postings(lost_postings).await);
 
     // Single nodes lose nothing, whether they get their old copy or no data.
     for name in copied_names {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use lanecast_archive::Archive;
 use lanecast_client::ClientError;
 use lanecast_ledger::{AccountId, StatementQuery};
-use lanecast_protocol::{HistoryPolicy, IdTime, Position, SubmitStatus};
+use lanecast_protocol::{HistoryPolicy, IdTime, Position};
 use serde_json::Value;
 
 use crate::archive::{REPLICA_NAMES, build_retention};
@@ -184,13 +184,11 @@ async fn restore_to_a_position_forgets_exactly_the_later_ids() {
     let (mut calls, lost_calls): (Vec<_>, Vec<_>) =
         calls.into_iter().partition(|call| call.status.get_position() < Some(cut));
     assert!(cluster.verify_order(&calls).await.transactions == order[..cut.0 as usize]);
-    let retries = cluster.submit_postings(lost_calls.into_iter().map(|call| call.posting)).await;
+    let retries =
+        cluster.submit_new_postings(lost_calls.into_iter().map(|call| call.posting)).await;
     assert_eq!(retries.len() as u64, end.0 - cut.0);
     for call in &retries {
-        assert!(
-            matches!(call.status, SubmitStatus::Ordered(position) if position >= cut),
-            "{call:?}"
-        );
+        assert!(call.status.get_position() >= Some(cut), "{call:?}");
     }
     calls.extend(retries);
 

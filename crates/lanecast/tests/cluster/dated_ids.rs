@@ -18,7 +18,7 @@ pub fn add_date(posting: &Posting, date: &str) -> Posting {
     Posting { id: id.into(), ..posting.clone() }
 }
 
-/// Repeats each call that ends as `unknown`, as one does that met a restarted node and then a refusal.
+/// Repeats each call that ends as `unknown`, as one does that met a restarted node or a change of leader, and then a refusal.
 pub async fn fetch_statuses(cluster: &TestCluster, postings: &[Posting]) -> Vec<SubmitStatus> {
     let mut statuses = vec![SubmitStatus::Unknown; postings.len()];
     wait_until("each posting has a definite status", async || {

@@ -2,6 +2,7 @@
 
 use lanecast_protocol::{IdTime, Refusal, SubmitStatus};
 
+use crate::dated_ids::fetch_statuses;
 use crate::support::*;
 
 pub const HORIZON: IdTime = IdTime(1_704_067_200_000);
@@ -24,9 +25,12 @@ pub fn build_uuid_transfers(time: IdTime, count: u64) -> Vec<Posting> {
 }
 
 pub async fn assert_too_old(cluster: &TestCluster, postings: &[Posting]) {
-    for call in cluster.submit_postings(postings.to_vec()).await {
-        assert_eq!(call.status, SubmitStatus::Refused(Refusal::TooOld), "{call:?}");
+    let reader = cluster.open_reader(OPERATOR);
+    let head = reader.fetch_head_position().await.unwrap();
+    for (posting, status) in postings.iter().zip(fetch_statuses(cluster, postings).await) {
+        assert_eq!(status, SubmitStatus::Refused(Refusal::TooOld), "{posting:?}");
     }
+    assert_eq!(reader.fetch_head_position().await.unwrap(), head, "an expired ID was ordered");
 }
 
 fn measure_index_bytes(cluster: &TestCluster, name: &str) -> u64 {

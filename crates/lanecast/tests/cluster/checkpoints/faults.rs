@@ -34,10 +34,9 @@ async fn restore_and_retry(
     let (mut calls, lost_calls): (Vec<_>, Vec<_>) =
         calls.into_iter().partition(|call| call.status.get_position() < Some(cut));
     cluster.assert_deduplication(&calls, &build_client_options()).await;
-    let retries = cluster.submit_postings(lost_calls.into_iter().map(|call| call.posting)).await;
-    assert!(
-        retries.iter().all(|call| matches!(call.status, SubmitStatus::Ordered(at) if at >= cut))
-    );
+    let retries =
+        cluster.submit_new_postings(lost_calls.into_iter().map(|call| call.posting)).await;
+    assert!(retries.iter().all(|call| call.status.get_position() >= Some(cut)));
     calls.extend(retries);
     calls
 }

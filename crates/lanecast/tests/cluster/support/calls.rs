@@ -196,6 +196,28 @@ impl TestCluster {
         self.submit_with_options(postings, &build_client_options()).await
     }
 
+    /// Does what [`TestCluster::submit_postings`] does, and requires that the order grows by exactly these calls.
+    /// The status cannot show that: a call that is resent at a change of leader may get `duplicate`.
+    pub async fn submit_new_postings(
+        &self,
+        postings: impl IntoIterator<Item = Posting>,
+    ) -> Vec<Call> {
+        let reader = self.open_reader(OPERATOR);
+        let start = reader.fetch_head_position().await.unwrap();
+        let calls = self.submit_postings(postings).await;
+        let end = reader.fetch_head_position().await.unwrap();
+        assert!(
+            calls.iter().all(|call| call.status.is_acknowledged()),
+            "{:?}",
+            count_statuses(&calls)
+        );
+        let mut positions =
+            Vec::from_iter(calls.iter().map(|call| call.status.get_position().unwrap().0));
+        positions.sort();
+        assert_eq!(positions, Vec::from_iter(start.0..end.0));
+        calls
+    }
+
     pub async fn submit_with_options(
         &self,
         postings: impl IntoIterator<Item = Posting>,
