@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use clap::Parser;
-use lanecast_protocol::{Role, Stage, StageHistogram};
-use lanecast_simulator::StarvedFleet;
+use lanecast_protocol::{ElectionCause, Role, Stage, StageHistogram};
+use lanecast_simulator::{StarvedFleet, enable_trace};
 
 /// The time from the start of the steal time until the measurement.
 const SETTLING_TIME: Duration = Duration::from_secs(5);
@@ -23,6 +23,9 @@ struct Arguments {
     /// Scales the time that the machines' tunnels take per packet and byte.
     #[arg(long, default_value_t = 1.0)]
     cost_factor: f64,
+    /// See `StarvedFleet::burst_rate`.
+    #[arg(long, default_value_t = 4.0)]
+    burst_rate: f64,
     #[arg(long, default_value_t = 30)]
     duration_s: u64,
     #[arg(long, default_value_t = 1)]
@@ -32,26 +35,48 @@ struct Arguments {
     /// Also prints each stage, for the regions and for the machines on busy hosts.
     #[arg(long)]
     stages: bool,
+    /// Prints the nodes' logs at this level, such as `info`.
+    #[arg(long)]
+    trace: Option<String>,
 }
 
-/// Returns p50 and p99 of each region and the worst p99 in milliseconds, and then the number of elections.
-fn measure_fleet(arguments: &Arguments, seed: u64) -> [f64; 8] {
+/// Returns p50 and p99 of each region, the worst p99, that of the median second and the longest gap in milliseconds,
+/// and then the number of elections.
+fn measure_fleet(arguments: &Arguments, seed: u64) -> [f64; 10] {
     let &Arguments { lane_node_count, member_count, cost_factor, .. } = arguments;
     let mut fleet = StarvedFleet::start(lane_node_count, member_count, cost_factor, seed);
+    fleet.burst_rate = arguments.burst_rate;
     fleet.run_for(SETTLING_TIME);
-    let election_count = fleet.cluster.count_elections();
+    let initial_counts = fleet.count_elections_by_cause();
     fleet.cluster.take_stage_times();
     let window = fleet.run_for(Duration::from_secs(arguments.duration_s));
-    let election_count = fleet.cluster.count_elections() - election_count;
+    let counts = fleet.count_elections_by_cause().into_iter().zip(initial_counts);
+    let counts = Vec::from_iter(counts.map(|(count, initial_count)| count - initial_count));
+    let causes = ElectionCause::ALL.iter().zip(&counts).filter(|(_, count)| **count > 0);
+    println!("seed={seed} elections={:?}", Vec::from_iter(causes));
     if arguments.stages {
         print_stages(&mut fleet);
     }
     fleet.run_for(Duration::from_secs(1));
-    let [east, central, west] = fleet.list_latencies(window).map(|latencies| {
-        [50, 99].map(|percent| latencies[latencies.len() * percent / 100].as_secs_f64() * 1e3)
-    });
-    let worst_p99 = east[1].max(central[1]).max(west[1]);
-    [east[0], east[1], central[0], central[1], west[0], west[1], worst_p99, election_count as f64]
+    let measure_percentiles = |window| {
+        fleet.list_latencies(window).map(|latencies| {
+            [50, 99].map(|percent| latencies[latencies.len() * percent / 100].as_secs_f64() * 1e3)
+        })
+    };
+    let find_worst_p99 =
+        |[east, central, west]: [[f64; 2]; 3]| east[1].max(central[1]).max(west[1]);
+    let starts = (0..arguments.duration_s).map(|second| window.start + Duration::from_secs(second));
+    let seconds = starts.map(|start| measure_percentiles(start..start + Duration::from_secs(1)));
+    let mut p99s = Vec::from_iter(seconds.map(find_worst_p99));
+    p99s.sort_by(f64::total_cmp);
+    let regions = measure_percentiles(window.clone());
+    let totals = [
+        find_worst_p99(regions),
+        p99s[p99s.len() / 2],
+        fleet.measure_gap(window).as_secs_f64() * 1e3,
+        counts.iter().sum::<u64>() as f64,
+    ];
+    [regions.as_flattened(), &totals].concat().try_into().expect("there are ten figures")
 }
 
 fn print_stages(fleet: &mut StarvedFleet) {
@@ -75,22 +100,28 @@ fn print_stages(fleet: &mut StarvedFleet) {
     }
 }
 
-fn print_row(label: &str, [figures @ .., worst_p99, election_count]: [f64; 8]) {
-    let cells = figures.chunks(2).map(|pair| format!("{:.0}; {:.0}", pair[0], pair[1]));
-    let cells = Vec::from_iter(cells).join(" | ");
-    println!("| {label} | {cells} | {worst_p99:.0} | {election_count:.0} |");
+fn print_row(label: &str, row: [f64; 10]) {
+    let (pairs, totals) = row.split_at(6);
+    let cells = pairs.chunks(2).map(|pair| format!("{:.0}; {:.0}", pair[0], pair[1]));
+    let cells = cells.chain(totals.iter().map(|figure| format!("{figure:.0}")));
+    println!("| {label} | {} |", Vec::from_iter(cells).join(" | "));
 }
 
 fn main() {
     let arguments = &Arguments::parse();
+    if let Some(filter) = &arguments.trace {
+        enable_trace(filter);
+    }
     let seeds = arguments.first_seed..arguments.first_seed + arguments.seed_count;
     let rows = std::thread::scope(|scope| {
         let threads = seeds.clone().map(|seed| scope.spawn(move || measure_fleet(arguments, seed)));
         let threads = Vec::from_iter(threads).into_iter();
         Vec::from_iter(threads.map(|thread| thread.join().expect("no promise is violated")))
     });
-    println!("| Seed | East p50; p99 | Central | West | Worst p99 | Elections |");
-    println!("|---|---|---|---|--:|--:|");
+    println!(
+        "| Seed | East p50; p99 | Central | West | Worst p99 | Of the median second | Longest gap | Elections |"
+    );
+    println!("|---|---|---|---|--:|--:|--:|--:|");
     for (seed, &row) in seeds.zip(&rows) {
         print_row(&seed.to_string(), row);
     }

@@ -104,6 +104,23 @@ impl Cluster {
         self.scheduler.schedule_event(self.scheduler.get_time(), Event::DiskWork(node));
     }
 
+    /// Stops one tunnel of `node` for `duration`. Requires that its limits have that tunnel.
+    pub fn stall_tunnel(&mut self, node: NodeId, is_ingress: bool, duration: Duration) {
+        let queues = &mut self.nodes[to_index(node)].capacity.tunnel_queues;
+        queues[usize::from(is_ingress)].stall_thread(self.scheduler.get_time(), duration);
+    }
+
+    /// Pauses `node` for `duration`, or until its limits change.
+    pub fn stall_process(&mut self, node: NodeId, duration: Duration) {
+        let (time, machine) =
+            (self.scheduler.get_time() + duration, &mut self.nodes[to_index(node)]);
+        machine.capacity.stutter_timer = None;
+        self.scheduler.arm_timer(&mut machine.capacity.stutter_timer, time, Event::Stutter(node));
+        if !std::mem::replace(&mut machine.capacity.is_stopped_by_stutter, true) {
+            self.pause_node(node);
+        }
+    }
+
     pub(super) fn handle_stutter_timer(&mut self, node: NodeId) {
         let (now, capacity) = (self.scheduler.get_time(), &mut self.nodes[to_index(node)].capacity);
         if capacity.stutter_timer.take_if(|time| *time == now).is_none() {

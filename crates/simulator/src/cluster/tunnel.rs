@@ -40,6 +40,11 @@ fn draw_exponential(random: &mut Random, mean: Duration) -> Duration {
 }
 
 impl TunnelQueue {
+    /// Stops the thread for `duration`, once the queued packets have left.
+    pub fn stall_thread(&mut self, now: Timestamp, duration: Duration) {
+        self.busy_until = self.busy_until.max(now) + duration;
+    }
+
     /// Queues a message of `connection` with `byte_count` bytes of batches. Returns its delay.
     pub fn push_message(
         &mut self,
