@@ -79,7 +79,7 @@ Neither is built. The first is the better candidate, but its limit must be relat
 
 ## The rule
 
-It is the transfer to a steadier member that five members already had, for any region: [a member's cost](../docs/failover.md#the-cost-of-a-leader) is its mean lateness, or half of its way to the home region. The return uses the same cost,
+It is the transfer to a steadier member that five members already had, for any region: [a member's cost](../docs/failover.md#a-late-leader) is its mean lateness, or half of its way to the home region. The return uses the same cost,
 so a starved node no longer gets its lane back when its hold-off ends. It adds no constant of time.
 
 | Worst p99, and east's p50 | Before | After |

@@ -301,9 +301,7 @@ impl Gateway {
             GatewayMessage::Summary(ref summary) => self.handle_summary(now, source, summary),
             GatewayMessage::Leaderships { ref leaderships, is_disk_full, is_degraded } => {
                 if source.node == self.node {
-                    if is_degraded {
-                        self.slowness.record_slowness(now);
-                    }
+                    self.slowness.record_node_state(now, is_degraded);
                     let node = self.config.find_node(self.node);
                     self.sessions.is_draining =
                         is_degraded || node.is_none_or(|node| node.draining);

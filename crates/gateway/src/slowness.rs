@@ -1,6 +1,7 @@
 //! Decides when a gateway asks its clients to prefer another one at the same distance.
 //!
-//! A cluster-wide slowdown makes all gateways slow, so that no client moves.
+//! A gateway on a lane node follows that role. A dedicated one has only its ordering latency, so a
+//! cluster-wide slowdown makes all gateways slow, so that no client moves.
 
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub struct SlownessDetector {
     late_period_count: u32,
     hold_off_duration: Duration,
     slow_until: Timestamp,
+    /// Whether a lane role on this node reports its state.
+    has_node_state: bool,
 }
 
 impl SlownessDetector {
@@ -38,8 +41,20 @@ impl SlownessDetector {
         now < self.slow_until
     }
 
+    /// Records whether the lane role of this node sends its clients away. That role compares the machine with its
+    /// peers, so from then on no latency counts: one late lane raises it at all gateways.
+    pub fn record_node_state(&mut self, now: Timestamp, is_degraded: bool) {
+        self.has_node_state = true;
+        if is_degraded {
+            self.record_slowness(now);
+        }
+    }
+
     /// Records that the attempts of one entry got their positions `latency` after they were forwarded.
     pub fn record_entry(&mut self, now: Timestamp, latency: Duration) {
+        if self.has_node_state {
+            return;
+        }
         if now >= self.period_end {
             let was_late =
                 now < self.period_end + PERIOD && 3 * self.late_entry_count > self.entry_count;
@@ -62,7 +77,7 @@ impl SlownessDetector {
     }
 
     /// Makes the gateway slow for the hold-off duration from `now`.
-    pub fn record_slowness(&mut self, now: Timestamp) {
+    fn record_slowness(&mut self, now: Timestamp) {
         if !self.is_slow(now) {
             let is_recurrence = now < self.slow_until + HOLD_OFF_DURATION_MAX;
             let duration = if is_recurrence { 2 * self.hold_off_duration } else { Duration::ZERO };
@@ -76,6 +91,22 @@ impl SlownessDetector {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn latency_makes_only_a_gateway_without_a_lane_role_slow() {
+        let verdicts = [false, true].map(|has_lane_role| {
+            let mut detector = SlownessDetector::default();
+            if has_lane_role {
+                detector.record_node_state(Timestamp(0), false);
+            }
+            for step in 0..300 {
+                let latency = Duration::from_millis(if step < 100 { 40 } else { 400 });
+                detector.record_entry(Timestamp(step * 10_000), latency);
+            }
+            detector.is_slow(Timestamp(3_000_000))
+        });
+        assert_eq!(verdicts, [true, false]);
+    }
 
     #[test]
     fn hold_off_doubles_with_each_recurrence_until_a_long_recovery() {

@@ -28,6 +28,30 @@ impl<T: Copy + Default + Ord> WindowedMax<T> {
     }
 }
 
+const RECURRENCE_PERIOD: Duration = Duration::from_millis(250);
+/// An event recurs if it has occurred in this many of the last 8 periods. A pause of any length counts once.
+const RECURRENCE_COUNT: u32 = 5;
+
+#[derive(Default)]
+pub struct RecurrenceDetector {
+    /// One bit for each period that had a sample, the current one lowest.
+    event_mask: u8,
+    period_end: Timestamp,
+}
+
+impl RecurrenceDetector {
+    pub fn record_sample(&mut self, now: Timestamp, is_event: bool) {
+        if now >= self.period_end {
+            (self.event_mask, self.period_end) = (self.event_mask << 1, now + RECURRENCE_PERIOD);
+        }
+        self.event_mask |= u8::from(is_event);
+    }
+
+    pub fn is_recurring(&self) -> bool {
+        self.event_mask.count_ones() >= RECURRENCE_COUNT
+    }
+}
+
 /// Times a queue that completes its work in order, one item at a time, as TCP times its segments.
 #[derive(Default)]
 pub struct QueueTimer {

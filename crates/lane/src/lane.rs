@@ -5,6 +5,7 @@ mod membership;
 mod output;
 mod starvation;
 mod succession;
+mod successor;
 
 use lanecast_protocol::{
     ClusterConfig, ConsensusMessage, ElectionCause, Entry, Incarnation, LaneCheckpoint, LogEnd,
@@ -14,7 +15,7 @@ use lanecast_protocol::{
 
 use self::leadership::Leadership;
 pub use self::membership::configure_member;
-use self::succession::classify_transfer;
+use self::successor::classify_transfer;
 use crate::append_pacer::AppendPacer;
 use crate::consensus::{Member, MemberOutput};
 use crate::disk_check::{DiskCheck, PeerBound};
@@ -35,7 +36,7 @@ pub struct Lane {
     pub pacer: AppendPacer,
     /// The last entry that feeds may send, while this member is starved.
     feed_end_index: Option<LogIndex>,
-    /// Whether followers have left this member as their leader since the last tick.
+    /// Whether this member has lost the lane by its own fault since the last tick.
     was_deposed: bool,
     /// The term and round of the last mark sent to the aggregators.
     reported_mark: (Term, Round),
@@ -239,7 +240,7 @@ impl Lane {
         self.liveness.poll_leader(context, &mut self.member, &mut self.output);
     }
 
-    /// Returns whether followers have left this member as their leader since the last call.
+    /// Returns whether this member has lost the lane by its own fault since the last call.
     pub fn take_deposition(&mut self) -> bool {
         std::mem::take(&mut self.was_deposed)
     }

@@ -29,6 +29,7 @@ mod id_command;
 mod id_query;
 mod id_quorum;
 mod id_tracker;
+mod incident_history;
 mod input_controller;
 mod lane;
 mod limits;

@@ -6,8 +6,9 @@ use lanecast_protocol::{ElectionCause, Term, Timestamp};
 use rand::RngExt;
 
 use crate::consensus::{Member, MemberOutput};
+use crate::health::FORGETTING_INTERVAL;
 use crate::host_context::HostContext;
-use crate::peer_monitor::{PeerMonitor, Suspicion};
+use crate::peer_monitor::{Confirmation, PeerMonitor, Suspicion};
 
 /// A member without a leader starts a pre-vote after one to two times this delay.
 const ELECTION_DELAY: Duration = Duration::from_millis(200);
@@ -27,6 +28,10 @@ pub struct Liveness {
     /// The last term whose leader was silent, and the time on the same clock, until it is heard again.
     suspicion: Option<(Term, Timestamp)>,
     pub false_suspicion_count: u64,
+    /// The last term that this member left by pushing its vote.
+    abandoned_term: Option<Term>,
+    /// When the leader of that term was last found to lead the next one, on the same clock.
+    false_vote_time: Option<Timestamp>,
     /// The term for which `election_time` was drawn.
     election_term: Term,
     election_time: Option<Timestamp>,
@@ -50,6 +55,11 @@ impl Liveness {
         {
             self.false_suspicion_count += 1;
         }
+        if let Some(abandoned_term) = self.abandoned_term.take_if(|abandoned| term > *abandoned)
+            && abandoned_term.get_owner() == term.get_owner()
+        {
+            self.false_vote_time = Some(time);
+        }
         if term >= self.watched_term {
             (self.watched_term, self.last_contact) = (term, time);
         }
@@ -72,8 +82,10 @@ impl Liveness {
         let suspicion = peers
             .find_suspicion(leader)
             .filter(|_| is_lane_silent || peers.find_report(leader).is_some());
-        let is_confirmed = has_left
-            || suspicion.is_some() && peers.is_suspicion_confirmed(leader, member.get_members());
+        let confirmation =
+            suspicion.and_then(|_| peers.find_confirmation(leader, member.get_members()));
+        let is_confirmed =
+            has_left || confirmation >= Some(self.select_required_confirmation(context));
         let is_silent = is_lane_silent || suspicion == Some(Suspicion::Silent);
         if !is_confirmed && !is_silent {
             return;
@@ -95,8 +107,21 @@ impl Liveness {
         if let Some(successor) = successor.filter(|&node| node != own_node && member.is_voter()) {
             let (lane, timeout) = (member.get_lane(), peers.get_timeout());
             tracing::info!(%lane, %leader, %successor, ?suspicion, has_left, ?timeout, "vote pushed");
+            self.abandoned_term = Some(member.get_term());
         }
         member.suspect_leader(successor, output);
+    }
+
+    /// A vote that no other member follows costs a re-election, so a member that may be wrong needs better evidence.
+    fn select_required_confirmation(&self, context: &HostContext) -> Confirmation {
+        let HostContext { peers, health, .. } = context;
+        if self.false_vote_time.is_some_and(|time| peers.get_time() < time + FORGETTING_INTERVAL) {
+            Confirmation::Member
+        } else if health.is_degraded() || health.get_lateness() > peers.get_timeout_min() {
+            Confirmation::LocalObserver
+        } else {
+            Confirmation::OtherPeerHeard
+        }
     }
 
     /// Starts a pre-vote if the lane has had no leader for the election delay.

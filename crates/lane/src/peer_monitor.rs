@@ -7,7 +7,7 @@
 //! fleet that is slow everywhere suspects nobody. Times are on a [`DetectorClock`], which omits this
 //! process's own pauses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lanecast_protocol::{
@@ -19,13 +19,18 @@ use lanecast_timing::DetectorClock;
 use crate::crash_history::CrashHistory;
 use crate::estimators::select_common_value;
 use crate::health::TRANSFER_LATENESS_FACTOR;
+use crate::incident_history::IncidentHistory;
 
 /// The timeout never rises above this, so that a failure is handled well within 2 s.
 const TIMEOUT_MAX: Duration = Duration::from_millis(800);
-/// Waiting for a peer is cheaper than a failover for up to this many times the timeout.
+/// A gap of up to this many times the timeout is a stall, which can raise the timeout. A longer one is a failure.
 const SHORT_GAP_FACTOR: u32 = 4;
+/// The stalls of two peers raise the timeout to at most this many times `failure_timeout_ms`.
+const STALL_TIMEOUT_FACTOR: u32 = 16;
+/// The receiving lateness is at least the least delay of the last background reports of this many peers.
+const BACKGROUND_SAMPLE_COUNT: usize = 3;
 /// The time constants with which a peer's gap and the fleet's lateness are forgotten.
-const GAP_DECAY_TIME: Duration = Duration::from_secs(20);
+const GAP_DECAY_TIME: Duration = Duration::from_secs(60);
 const LATENESS_DECAY_TIME: Duration = Duration::from_secs(8);
 /// The interval between reports to a peer that gets none at each tick.
 const BACKGROUND_INTERVAL: Duration = Duration::from_millis(250);
@@ -38,6 +43,17 @@ const RECOVERY_GRACE_PERIOD: Duration = Duration::from_secs(1);
 pub enum Suspicion {
     Silent,
     Late,
+}
+
+/// What supports a follower's suspicion of its leader, weakest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Confirmation {
+    /// The leader is silent, has no other lane node in its region, and the follower hears another peer.
+    OtherPeerHeard,
+    /// A node in the leader's region reports the same suspicion.
+    LocalObserver,
+    /// Another member does. That report can take a one-way delay longer.
+    Member,
 }
 
 #[derive(Default)]
@@ -92,6 +108,12 @@ impl Peer {
     }
 }
 
+/// Returns whether a peer's `lateness` at its followers calls for a failover, if the others have `fleet_lateness`.
+fn is_outlier(lateness: Duration, fleet_lateness: Duration, timeout_min: Duration) -> bool {
+    let factor = if fleet_lateness > 2 * timeout_min { TRANSFER_LATENESS_FACTOR } else { 2 };
+    lateness > 2 * timeout_min + factor * fleet_lateness
+}
+
 pub fn convert_to_us(duration: Duration) -> u32 {
     duration.as_micros().try_into().unwrap_or(u32::MAX)
 }
@@ -100,8 +122,9 @@ pub struct PeerMonitor {
     clock: DetectorClock,
     round_duration: Duration,
     timeout_min: Duration,
-    /// What this node's own observations call for, and what is in force.
+    /// What this node's own observations call for, what those of most peers do, and what is in force.
     observed_timeout: Duration,
+    fleet_timeout: Duration,
     timeout: Duration,
     /// The lateness that as many peers report as may be degraded.
     fleet_lateness: Duration,
@@ -109,7 +132,10 @@ pub struct PeerMonitor {
     recent_fleet_lateness: Duration,
     /// The lateness that several peers have here, which is therefore this node's own.
     receiving_lateness: Duration,
+    /// The last senders of reports that followed no appends, newest first, each with that report's delay.
+    background_delays: Vec<(NodeId, Duration)>,
     peers: BTreeMap<NodeId, Peer>,
+    incidents: IncidentHistory,
     /// The peers in this node's region, starting after this node.
     local_peers: Vec<NodeId>,
     /// No suspicion changes before this time, unless a message arrives.
@@ -129,11 +155,14 @@ impl PeerMonitor {
             round_duration: config.get_round_duration(),
             timeout_min: timeout,
             observed_timeout: timeout,
+            fleet_timeout: timeout,
             timeout,
             fleet_lateness: Duration::ZERO,
             recent_fleet_lateness: Duration::ZERO,
             receiving_lateness: Duration::ZERO,
+            background_delays: Vec::new(),
             peers: BTreeMap::new(),
+            incidents: IncidentHistory::default(),
             local_peers: Vec::new(),
             next_check: Timestamp(0),
             limits_updated_at: Timestamp(0),
@@ -193,6 +222,11 @@ impl PeerMonitor {
         if !report.is_urgent {
             (peer.reported_at, peer.report_delay) = (time, delay);
             peer.report_interval = Duration::from_micros(report.interval_us.into());
+            if !peer.is_frequent() {
+                self.background_delays.retain(|&(node, _)| node != source);
+                self.background_delays.insert(0, (source, delay));
+                self.background_delays.truncate(BACKGROUND_SAMPLE_COUNT);
+            }
         }
         let previous = peer.report.get_or_insert_default();
         if peer.suspicion.is_some() || previous.suspects != report.suspects {
@@ -202,13 +236,14 @@ impl PeerMonitor {
         let lead = Duration::from_micros(previous.clock_us.saturating_sub(report.clock_us));
         if lead.is_zero() || lead > delay {
             peer.crashes.record_report(previous, &report);
+            self.incidents.record_report(time, source, previous, &report);
             *previous = report;
         }
     }
 
-    /// Derives the timeout and the threshold from all peers. Call it at each tick, with the number
-    /// of nodes whose lanes this one follows.
-    pub fn update_limits(&mut self, leader_count: usize) {
+    /// Derives the timeout and the threshold from all peers. Call it at each tick, with the nodes
+    /// whose lanes this one follows.
+    pub fn update_limits(&mut self, leaders: &BTreeSet<NodeId>) {
         let time = self.get_time();
         let elapsed = time.duration_since(std::mem::replace(&mut self.limits_updated_at, time));
         let decay_duration = |duration: Duration, decay_time| {
@@ -220,9 +255,10 @@ impl PeerMonitor {
         let (majority_count, short_gap_max) =
             (self.peers.len() / 2 + 1, self.timeout_min * SHORT_GAP_FACTOR);
         let timeouts = self.peers.values().map(|peer| peer.short_gap * 3 / 2);
-        self.observed_timeout = (select_common_value(timeouts.clone(), 2).min(short_gap_max))
-            .max(select_common_value(timeouts, majority_count.max(2)).min(TIMEOUT_MAX))
-            .max(self.timeout_min);
+        self.observed_timeout = (select_common_value(timeouts.clone(), 2)
+            .min(self.timeout_min * STALL_TIMEOUT_FACTOR))
+        .max(select_common_value(timeouts, majority_count.max(2)).min(TIMEOUT_MAX))
+        .max(self.timeout_min);
 
         let live_peers = self.peers.values().filter(|peer| peer.is_live(time));
         let select_reported_value = |get_us: fn(&HealthReport) -> u32, count| {
@@ -233,9 +269,10 @@ impl PeerMonitor {
             )
         };
         // Followers with different timeouts would start failovers that the others do not complete.
-        self.timeout = (select_reported_value(|report| report.timeout_us, majority_count))
+        self.fleet_timeout = (select_reported_value(|report| report.timeout_us, majority_count))
             .min(TIMEOUT_MAX)
-            .max(self.observed_timeout);
+            .max(self.timeout_min);
+        self.timeout = self.fleet_timeout.max(self.observed_timeout);
         let degraded_count_max = self.get_degraded_count_max();
         self.fleet_lateness =
             select_reported_value(|report| report.lateness_us, degraded_count_max);
@@ -247,12 +284,32 @@ impl PeerMonitor {
         self.recent_fleet_lateness =
             decay_duration(self.recent_fleet_lateness, LATENESS_DECAY_TIME)
                 .max(select_reported_value(get_lasting_us, degraded_count_max).min(short_gap_max));
-        let references = self.peers.values().filter(|peer| peer.is_reference(time));
-        self.receiving_lateness = select_common_value(
-            references.map(|peer| peer.get_lateness(time, self.timeout_min)),
-            (leader_count / 2 + 1).max(2),
-        );
+        self.receiving_lateness = self.measure_receiving_lateness(leaders);
         self.next_check = time;
+    }
+
+    /// Returns the lateness that most of `leaders` have here, or all peers. Two late followers prove nothing.
+    fn measure_receiving_lateness(&self, leaders: &BTreeSet<NodeId>) -> Duration {
+        let time = self.get_time();
+        let references = self.peers.iter().filter(|(_, peer)| peer.is_reference(time));
+        let latenesses =
+            references.map(|(node, peer)| (node, peer.get_lateness(time, self.timeout_min)));
+        let leader_latenesses = latenesses.clone().filter(|(node, _)| leaders.contains(node));
+        let count = latenesses.clone().count();
+        select_common_value(leader_latenesses.map(|pair| pair.1), (leaders.len() / 2 + 1).max(2))
+            .max(select_common_value(latenesses.map(|pair| pair.1), count.max(2)))
+            .max(self.measure_background_delay())
+    }
+
+    /// Returns the delay of all input, as in a queue that the connections share. A follower of a single leader has
+    /// no other evidence that it is late itself.
+    fn measure_background_delay(&self) -> Duration {
+        let delays = self.background_delays.iter().filter(|(node, _)| {
+            self.peers
+                .get(node)
+                .is_some_and(|peer| !peer.is_frequent() && peer.is_live(self.get_time()))
+        });
+        select_common_value(delays.map(|&(_, delay)| delay), BACKGROUND_SAMPLE_COUNT)
     }
 
     /// Updates the suspicions if that is due, and returns whether it was.
@@ -265,25 +322,24 @@ impl PeerMonitor {
         if self.broadcast_report.is_degraded {
             self.grace_period_end = time + RECOVERY_GRACE_PERIOD;
         }
-        let ambient_lateness =
-            self.receiving_lateness.max(self.get_fleet_lateness()).max(own_lateness);
         let silence_max = (self.timeout + self.receiving_lateness.min(self.timeout_min))
             .saturating_sub(self.round_duration);
-        let overload_lateness = match self.is_fleet_late() {
-            true => self.get_fleet_lateness() * TRANSFER_LATENESS_FACTOR,
-            false => Duration::ZERO,
-        };
-        let lateness_max =
-            2 * self.timeout_min + self.timeout.max(2 * ambient_lateness).max(overload_lateness);
+        let own_lateness = self.receiving_lateness.max(own_lateness);
+        let late_peers = self.peers.iter().filter(|&(&node, peer)| {
+            let lateness = peer.get_lateness(time, self.timeout_min);
+            let excess = lateness.saturating_sub(2 * self.timeout_min);
+            time >= self.grace_period_end
+                && excess > self.timeout.max(2 * own_lateness)
+                && is_outlier(lateness, self.compute_lateness_without(node), self.timeout_min)
+        });
+        let late_nodes = Vec::from_iter(late_peers.map(|(&node, _)| node));
         for (node, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.report.is_some()) {
             let deadline = peer.get_due_time() + silence_max;
             let suspicion = if time >= deadline {
                 Some(Suspicion::Silent)
             } else {
                 self.next_check = self.next_check.min(deadline);
-                (peer.get_lateness(time, self.timeout_min) > lateness_max
-                    && time >= self.grace_period_end)
-                    .then_some(Suspicion::Late)
+                late_nodes.contains(node).then_some(Suspicion::Late)
             };
             if std::mem::replace(&mut peer.suspicion, suspicion) != suspicion {
                 tracing::debug!(peer = %node, ?suspicion, timeout = ?self.timeout, "suspicion changed");
@@ -292,33 +348,57 @@ impl PeerMonitor {
         true
     }
 
+    /// Returns the fleet's lateness as it would be without `suspect`, which in a small cluster sets it alone.
+    fn compute_lateness_without(&self, suspect: NodeId) -> Duration {
+        let time = self.get_time();
+        let others =
+            self.peers.iter().filter(|(node, peer)| **node != suspect && peer.is_live(time));
+        let reports = others.filter_map(|(_, peer)| peer.report.as_ref());
+        let latenesses = reports.map(|report| Duration::from_micros(report.lateness_us.into()));
+        select_common_value(latenesses, self.get_degraded_count_max())
+            .max(self.recent_fleet_lateness)
+    }
+
     pub fn get_time_to_next_check(&self) -> Duration {
         self.next_check.duration_since(self.get_time())
     }
 
-    /// Completes `report` and sends it: to all peers if this node's state has changed, and if
-    /// `is_tick`, to those for which `is_frequent` holds.
+    /// Completes `report` and sends it: to all peers if this node's state has changed, to those for which
+    /// `is_follower_of(peer, suspect)` holds if a suspicion has, and if `is_tick`, to those for which `is_frequent` holds.
     pub fn send_reports(
         &mut self,
         now: Timestamp,
         mut report: HealthReport,
         is_tick: bool,
         is_frequent: impl Fn(NodeId) -> bool,
+        is_follower_of: impl Fn(NodeId, &HealthReport) -> bool,
         outbox: &mut Outbox,
     ) {
-        let suspects =
-            self.peers.iter().filter(|(_, peer)| peer.suspicion.is_some() && !self.is_isolated());
-        report.suspects = suspects.map(|(&node, _)| node).collect();
+        report.suspects =
+            self.peers.keys().copied().filter(|&node| self.is_suspicion_credible(node)).collect();
+        let old_suspects =
+            std::mem::replace(&mut self.broadcast_report.suspects, report.suspects.clone());
+        let changed_suspects = (old_suspects.iter().chain(&report.suspects))
+            .filter(|node| old_suspects.contains(node) != report.suspects.contains(node));
+        let changed_reports =
+            Vec::from_iter(changed_suspects.filter_map(|&node| self.find_report(node)));
+        let followers = self.peers.keys().copied().filter(|&node| {
+            changed_reports.iter().any(|suspect_report| is_follower_of(node, suspect_report))
+        });
+        let followers = Vec::from_iter(followers);
         report.timeout_us = convert_to_us(self.observed_timeout);
         let (previous, time) = (&mut self.broadcast_report, self.clock.get_time());
         previous.lateness_us = previous.lateness_us.min(report.lateness_us);
         let has_changed = report.is_degraded != previous.is_degraded
             || report.is_catching_up != previous.is_catching_up
-            || report.suspects != previous.suspects
-            || report.lateness_us - previous.lateness_us > convert_to_us(self.timeout_min / 2);
+            || report.lateness_us - previous.lateness_us
+                > convert_to_us(self.timeout_min / 2).max(previous.lateness_us / 2);
         let peer_count = self.peers.len() as u64;
-        let peers = (0..).zip(&mut self.peers).filter(|_| is_tick || has_changed);
+        let peers = (0..)
+            .zip(&mut self.peers)
+            .filter(|(_, (node, _))| is_tick || has_changed || followers.contains(node));
         for (index, (&node, peer)) in peers {
+            let has_changed = has_changed || followers.contains(&node);
             let delay = if is_frequent(node) { Duration::ZERO } else { BACKGROUND_INTERVAL };
             if has_changed || delay.is_zero() || now >= peer.next_report_time {
                 // Each peer has its own phase, so that no tick writes to all of them.
@@ -348,6 +428,11 @@ impl PeerMonitor {
     /// Returns the silence after which a peer that ticks each round is suspected.
     pub fn get_timeout(&self) -> Duration {
         self.timeout
+    }
+
+    /// Returns the timeout of most peers, which no lateness of this node's own input raises.
+    pub fn get_fleet_timeout(&self) -> Duration {
+        self.fleet_timeout
     }
 
     /// Returns `failure_timeout_ms`.
@@ -383,6 +468,15 @@ impl PeerMonitor {
             Some(lateness.saturating_sub(get_path_delay(node)))
         });
         select_common_value(latenesses, 2)
+    }
+
+    /// Does what [`PeerMonitor::measure_sending_lateness`] does, less what each peer reports as its own lateness.
+    pub fn measure_own_sending_lateness(&self) -> Duration {
+        self.measure_sending_lateness(|node| {
+            Duration::from_micros(
+                self.find_report(node).map_or(0, |report| report.lateness_us.into()),
+            )
+        })
     }
 
     /// Returns the lateness of the connections to and from `node` together, or zero if it is silent.
@@ -423,9 +517,18 @@ impl PeerMonitor {
         })
     }
 
-    /// Returns whether most peers are late here, so that this node's suspicions say nothing about them.
-    fn is_isolated(&self) -> bool {
-        2 * self.peers.values().filter(|peer| peer.suspicion.is_some()).count() > self.peers.len()
+    /// Returns whether this node suspects `node`, and the cause is not its own input: it suspects no majority, and
+    /// has heard another peer well within the silence of `node`.
+    pub fn is_suspicion_credible(&self, node: NodeId) -> bool {
+        let Some(suspect) = self.peers.get(&node).filter(|peer| peer.suspicion.is_some()) else {
+            return false;
+        };
+        let suspect_count = self.peers.values().filter(|peer| peer.suspicion.is_some()).count();
+        let time =
+            suspect.last_contact + suspect.get_idle_time(self.round_duration) + self.timeout / 2;
+        2 * suspect_count <= self.peers.len()
+            && (suspect.suspicion == Some(Suspicion::Late)
+                || self.peers.values().any(|peer| peer.last_contact >= time))
     }
 
     /// Returns the peer in this node's region that is to notice its failure before any follower can.
@@ -444,10 +547,30 @@ impl PeerMonitor {
         self.peers.get(&node)?.report.as_ref()
     }
 
-    /// Returns for how long `node` has been healthy, beyond the hold-off for its recent crashes.
+    /// Returns for how long `node` has been healthy, beyond the delays for its recent crashes and for the fleet's
+    /// recent incidents.
     pub fn find_healthy_ms(&self, node: NodeId) -> Option<u32> {
         let peer = self.peers.get(&node)?;
-        peer.report.as_ref()?.healthy_ms?.checked_sub(peer.crashes.get_return_delay_ms())
+        let fleet_delay_ms = self.incidents.compute_return_delay_ms(self.get_time());
+        peer.report
+            .as_ref()?
+            .healthy_ms?
+            .checked_sub(peer.crashes.get_return_delay_ms().max(fleet_delay_ms))
+    }
+
+    /// Returns whether at least half of the nodes to which this one's clients would move are better than
+    /// this degraded one, whose mean lateness is `mean_lateness`.
+    pub fn has_better_gateways(&self, mean_lateness: Duration) -> bool {
+        let peers = self.peers.iter().filter(|(node, peer)| {
+            peer.is_live(self.get_time())
+                && (self.local_peers.is_empty() || self.local_peers.contains(node))
+        });
+        let votes = peers.filter_map(|(_, peer)| peer.report.as_ref()).map(|report| {
+            let is_better =
+                !report.is_degraded || report.mean_lateness_us < convert_to_us(mean_lateness) / 2;
+            if is_better { 1 } else { -1 }
+        });
+        votes.sum::<i32>() >= 0
     }
 
     /// Returns what this node has last told its peers, which must select the same successors as it does.
@@ -473,37 +596,29 @@ impl PeerMonitor {
         })
     }
 
-    /// Returns whether a second node suspects `node`: one of `members`, or one in its region. If its
-    /// region has no other lane node, its silence is enough while this node hears another.
-    pub fn is_suspicion_confirmed(&self, node: NodeId, members: &[NodeId]) -> bool {
-        let Some(suspect) = self.peers.get(&node) else { return true };
-        if self.is_isolated() {
-            return false;
+    /// Returns the best evidence that this node's suspicion of `node`, which leads a lane of `members`, is right.
+    pub fn find_confirmation(&self, node: NodeId, members: &[NodeId]) -> Option<Confirmation> {
+        let Some(suspect) = self.peers.get(&node) else { return Some(Confirmation::Member) };
+        if suspect.report.is_some() && !self.is_suspicion_credible(node) {
+            return None;
         }
         let others = self.peers.iter().filter(|(other, _)| **other != node);
-        let mut observers = (others.clone())
-            .filter(|(other, peer)| peer.region == suspect.region || members.contains(other));
-        let is_confirmed = observers.any(|(_, peer)| {
+        let observers = others.clone().filter(|(_, peer)| {
             peer.suspicion != Some(Suspicion::Silent)
                 && peer.report.as_ref().is_some_and(|report| report.suspects.contains(&node))
+        });
+        let confirmations = observers.filter_map(|(other, peer)| match members.contains(other) {
+            true => Some(Confirmation::Member),
+            false => (peer.region == suspect.region).then_some(Confirmation::LocalObserver),
         });
         let has_local_observer = self.local_peers.contains(&node)
             || others.clone().any(|(_, peer)| peer.region == suspect.region);
         let time = suspect.last_contact + suspect.get_idle_time(self.round_duration) + self.timeout;
         let is_other_heard =
-            others.into_iter().any(|(_, peer)| peer.last_contact + self.round_duration >= time);
-        is_confirmed
-            || !has_local_observer && suspect.suspicion == Some(Suspicion::Silent) && is_other_heard
-    }
-
-    /// Returns whether so many peers are degraded or late that no other node can take this node's
-    /// load.
-    pub fn is_fleet_slow(&self) -> bool {
-        // The last report of a node that has died stays degraded.
-        let live_peers = self.peers.values().filter(|peer| peer.is_live(self.get_time()));
-        let degraded_peers =
-            live_peers.filter(|peer| peer.report.as_ref().is_some_and(|report| report.is_degraded));
-        degraded_peers.count() >= self.get_degraded_count_max() || self.is_fleet_late()
+            others.clone().any(|(_, peer)| peer.last_contact + self.round_duration >= time);
+        let is_sole_observer =
+            !has_local_observer && suspect.suspicion == Some(Suspicion::Silent) && is_other_heard;
+        confirmations.max().or(is_sole_observer.then_some(Confirmation::OtherPeerHeard))
     }
 
     /// Returns whether a third of the lane nodes are overloaded.
@@ -513,24 +628,5 @@ impl PeerMonitor {
 
     fn get_degraded_count_max(&self) -> usize {
         ((self.peers.len() + 1) / 3).max(1)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn peer_that_dies_while_degraded_does_not_make_the_fleet_slow() {
-        let mut monitor = PeerMonitor::new(&ClusterConfig::default(), Timestamp(0));
-        monitor.peers.extend([2, 3].map(|id| (NodeId(id), Peer::default())));
-        let report = HealthReport { is_degraded: true, ..HealthReport::default() };
-        monitor.record_report(NodeId(2), report, Duration::ZERO);
-        assert!(monitor.is_fleet_slow());
-        let tick_interval = Duration::from_millis(8);
-        for tick in 1..=125 {
-            monitor.advance_clock(Timestamp(0) + tick * tick_interval, tick_interval);
-        }
-        assert!(!monitor.is_fleet_slow());
     }
 }

@@ -80,6 +80,13 @@ impl Member {
         self.push_vote(successor, SuffixStart::After(index), output);
     }
 
+    /// Does what [`Member::transfer_leadership`] does, with a vote that overtakes the appends. `successor` then
+    /// campaigns at once, and needs the other voters unless its log is about as long as this one.
+    pub fn abandon_leadership(&mut self, successor: NodeId, output: &mut MemberOutput) {
+        assert!(self.is_leader(), "lane={} is not led by this member", self.lane);
+        self.push_vote(successor, SuffixStart::Recent, output);
+    }
+
     /// Stops leading without naming a successor.
     pub fn resign_leadership(&mut self) {
         assert!(self.is_leader(), "lane={} is not led by this member", self.lane);

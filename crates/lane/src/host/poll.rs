@@ -249,9 +249,7 @@ impl LaneHost {
         let leaderships = (self.iter_members().filter(|member| member.is_leader()))
             .map(|member| (member.get_lane(), member.get_term()))
             .collect();
-        // If most nodes are degraded, a client that changed its gateway would only reach another
-        // degraded one.
-        let is_degraded = self.context.health.is_degraded() && !self.context.peers.is_fleet_slow();
+        let is_degraded = self.context.health.is_shedding_clients();
         GatewayMessage::Leaderships { leaderships, is_disk_full: self.is_disk_full, is_degraded }
     }
 }

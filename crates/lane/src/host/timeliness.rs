@@ -68,7 +68,7 @@ impl LaneHost {
             let leaders = members
                 .filter(|member| !member.is_leader())
                 .filter_map(|member| member.get_leader());
-            peers.update_limits(BTreeSet::from_iter(leaders).len());
+            peers.update_limits(&BTreeSet::from_iter(leaders));
         }
         let own_lateness = health.get_lateness().max(now.duration_since(ticks.get_next_tick()));
         if peers.update_suspicions(own_lateness) {
@@ -85,7 +85,7 @@ impl LaneHost {
         links.update_state(order.get_end().round, config, peers);
     }
 
-    /// Records the lateness of the tick at `now`. Returns whether the node's health has changed.
+    /// Records the lateness of the tick at `now`. Returns whether the gateways must be told.
     pub(super) fn update_health(&mut self, now: Timestamp) -> bool {
         let (context, timers) = (&self.context, &mut self.worker_timers);
         let submitted_count = context.record_count - context.wal_write.records.len() as u64;
@@ -101,7 +101,7 @@ impl LaneHost {
             (timers.writes.get_wait(), Disk),
             (timers.lookups.get_wait(), IdIndex),
             (context.peers.get_receiving_lateness(), Receiving),
-            (context.peers.measure_sending_lateness(|_| Duration::ZERO), Sending),
+            (context.peers.measure_own_sending_lateness(), Sending),
         ];
         let deposed_lanes = self.lanes.iter_mut().map(|lane| lane.take_deposition());
         let was_deposed = deposed_lanes.fold(false, |was_any, was_deposed| was_any | was_deposed);
@@ -135,13 +135,14 @@ impl LaneHost {
             })
         };
         let sync_wait_us = convert_to_us(self.context.last_sync_wait);
-        let HostContext { peers, health, ticks, clock_sync, wall_clock, links, order, .. } =
-            &mut self.context;
+        let HostContext {
+            peers, health, ticks, clock_sync, wall_clock, links, order, config, ..
+        } = &mut self.context;
         let led_members = members.clone().filter(|member| member.is_leader());
         let report = HealthReport {
             clock_us: clock_sync.read_clock_us(now),
             interval_us: convert_to_us(ticks.get_interval()),
-            lateness_us: convert_to_us(health.get_lateness()),
+            lateness_us: convert_to_us(health.get_reported_lateness()),
             mean_lateness_us: convert_to_us(health.get_mean_lateness()),
             overdue_percent: health.stutter.get_overdue_percent(),
             sync_wait_us,
@@ -160,6 +161,11 @@ impl LaneHost {
             is_clock_unconfirmed: wall_clock.is_unconfirmed(),
             ..HealthReport::default()
         };
-        peers.send_reports(now, report, is_tick, is_frequent, outbox);
+        let is_follower_of = |node, leader_report: &HealthReport| {
+            let mut lanes =
+                leader_report.led_lanes.iter().filter_map(|lane| config.lanes.get(lane.to_index()));
+            lanes.any(|lane| lane.members.contains(&node))
+        };
+        peers.send_reports(now, report, is_tick, is_frequent, is_follower_of, outbox);
     }
 }

@@ -129,6 +129,18 @@ fn transfer_carries_the_leaders_unreplicated_batch() {
 }
 
 #[test]
+fn successor_of_an_abandoned_lane_is_elected_without_the_leaders_long_backlog() {
+    let mut group = Group::start(3);
+    (2..12).for_each(|round| group.append_batch(0, round));
+    group.network.clear();
+    group.call_member(0, |member, output| member.abandon_leadership(NodeId(2), output));
+    group.run_among(&[0, 1, 2]);
+    assert!(group.members[2].is_leader());
+    group.commit_skip(2, 12, &[0, 1, 2]);
+    assert_eq!(group.learned_rounds, []);
+}
+
+#[test]
 fn isolated_member_does_not_raise_its_term() {
     let mut group = Group::start(5);
     group.suspect_leader(&[1]);

@@ -28,6 +28,7 @@ mod gateway_failover;
 mod installation;
 mod large_cluster;
 mod latency;
+mod leader_stability;
 mod links;
 mod lookups;
 mod malformed_messages;
