@@ -68,6 +68,27 @@ A transfer takes one claim per reference, of about 200 bytes, and one lookup for
 Peak memory for 200,000 transfers rose from at most 202 MiB to 272 MiB. The repeated run probably suffers because gateways charge more for an ID that is over 6 s old, which the shorter run before never reached; that was not confirmed.
 The first version of the parser took 5 s for `--check`, over half of it in comparisons with an empty prefix.
 
+### With markers and concurrent groups
+
+A transfer now also takes one [marker](bugs/instruction-id-not-recognized.md) each for an `InstrId` and an `EndToEndId`. Profiles of the first version showed three costs:
+
+| Cost | Change |
+|---|---|
+| The rate limit of lookups has a burst of only 100 ms, so 400,000 lookups took 4 s in which nothing was submitted | Three groups of 16,384 transfers are resolved at once. |
+| Copies of claims, checks of the `UETR`'s form and hex digits took much of the command's CPU time | Claims are shared, and an unchanged version builds each ID once. |
+| The nodes' CPU time, about 7 µs per transaction | None. With all references, a transfer was four transactions and is now six. |
+
+Three alternating runs, in seconds, of release builds. The command and six nodes shared 2 cores of a machine with a load average of 40 to 100, and the first runs of a pacs.008 saturated them. The changes were not timed singly.
+
+| Input | 0.4.0 | Claims | Claims and markers |
+|---|---|---|---|
+| 200,000 transfers with `TxId` and `EndToEndId` | 6.1, 4.2, 4.6 | 6.3, 6.0, 5.0 | 8.0, 4.9, 6.5 |
+| The same with all references | 8.4, 5.3, 5.7 | 13.0, 11.2, 11.3 | 13.2, 10.2, 13.6 |
+| That file again | 8.9, 6.0, 6.0 | 13.7, 13.0, 15.0 | 9.9, 10.4, 11.7 |
+| `cancel` of 50,000 IDs | 0.9, 0.7, 0.7 | 4.2, 3.9, 3.8 | 2.1, 2.2, 2.1 |
+
+So the markers use up what the first submission has gained. `cancel` is at the limit of its 200,000 lookups at the default `look_ups_per_s`. Fewer transactions would need a lane that reserves several IDs in one.
+
 ## Refusals that remain
 
 A model testing the claims found this. It pays nothing twice, and has no test.
