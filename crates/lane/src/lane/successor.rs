@@ -98,9 +98,12 @@ impl<'a> Candidates<'a> {
         if voted_node.is_some() && health.is_degraded() {
             return voted_node.filter(|&node| self.is_healthy(node));
         }
-        if health.is_severely_late(peers) {
-            let successor = self.member.select_failover_successor(|node| !self.is_healthy(node));
-            return successor.filter(|&node| self.is_healthy(node));
+        // A node that became starved together with the last leader can have won the lane before its peers knew.
+        let is_starved = health.is_degraded() && peers.is_own_node_catching_up();
+        if health.is_severely_late(peers) || is_starved && self.is_term_new {
+            let is_healthy = |node| self.is_available(node) && !self.is_flagged(node);
+            let successor = self.member.select_failover_successor(|node| !is_healthy(node));
+            return successor.filter(|&node| is_healthy(node));
         }
         // Means have an upper limit, so in an overloaded fleet none clearly exceeds this floor.
         let floor = (peers.get_fleet_lateness() / 3).max(peers.get_timeout_min() / 6);
@@ -212,17 +215,33 @@ impl<'a> Candidates<'a> {
     }
 
     fn is_healthy(&self, node: NodeId) -> bool {
-        let peers = &self.context.peers;
-        self.is_ready(node)
-            && self.can_lead(node)
-            && !peers.is_degraded(node)
-            && !peers.is_catching_up(node)
+        self.is_ready(node) && self.can_lead(node) && !self.is_flagged(node)
+    }
+
+    fn is_flagged(&self, node: NodeId) -> bool {
+        self.context.peers.is_degraded(node) || self.context.peers.is_catching_up(node)
+    }
+
+    /// Returns whether `node` can lead, or has yet to reply in this term and seems to. A slow leader would get that
+    /// reply only after its queues have grown further.
+    fn is_available(&self, node: NodeId) -> bool {
+        let member = self.member;
+        if member.find_follower(node).is_some_and(|follower| follower.get_member_id().is_some()) {
+            return self.is_ready(node) && self.can_lead(node);
+        }
+        member.get_log().get_voters().iter().any(|voter| voter.node == node)
+            && member.get_members().contains(&node)
+            && !member.is_draining(node)
+            && self.is_connected(node)
     }
 
     fn can_lead(&self, node: NodeId) -> bool {
+        self.replication.can_lead(self.member, node) && self.is_connected(node)
+    }
+
+    fn is_connected(&self, node: NodeId) -> bool {
         let peers = &self.context.peers;
-        self.replication.can_lead(self.member, node)
-            && (!self.is_serving || self.compare_gateway_regions(node).is_ge())
+        (!self.is_serving || self.compare_gateway_regions(node).is_ge())
             && peers.find_suspicion(node).is_none()
             && peers
                 .find_report(node)

@@ -102,6 +102,30 @@ fn lane_settles_on_its_only_member_without_a_late_input() {
     }
 }
 
+/// Each has the capacity for this lane, but not for all of its three. The first successor is one of them.
+#[test]
+fn lane_passes_at_once_from_a_starved_successor_to_the_healthy_member() {
+    let topology =
+        Topology { lane_count: 9, lane_node_count: 9, aggregator_count: 3, ..Topology::default() };
+    let mut cluster = MeasuredRun::start(topology, 8000, 2).cluster;
+    let [leader, successor, follower] = get_members(&cluster);
+    let tunnel = Some(Tunnel {
+        packet_time: Duration::from_micros(10),
+        byte_time: Duration::from_nanos(490),
+        steal_ratio: 0.3,
+        mean_stop_time: Duration::from_millis(5),
+    });
+    let limits =
+        NodeLimits { ingress_tunnel: tunnel, egress_tunnel: tunnel, ..NodeLimits::default() };
+    [leader, successor].into_iter().for_each(|node| cluster.set_node_limits(node, limits));
+    cluster.wait_until(Duration::from_millis(1200), "the healthy member leads", |cluster| {
+        cluster.find_leader(LANE) == Some(follower)
+    });
+    let term = get_term(&cluster, follower);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(get_term(&cluster, follower), term);
+}
+
 /// Its stops delay every round, but few outlast the failure timeout, and its mean lateness is low.
 #[test]
 fn lanes_and_banks_leave_a_node_that_stutters_and_no_other() {
