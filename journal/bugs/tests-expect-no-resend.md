@@ -9,3 +9,5 @@ which is where five tests required these statuses.
 
 **Fix.** `assert_too_old` repeats a call that ends as `unknown`, and now also requires that the order has not grown. `submit_new_postings` requires that the order grows by exactly the calls' positions,
 which a stale entry of the ID index would fail as it failed the check for `ordered`.
+
+`local_start_prints_working_commands_and_keeps_its_data` got such a `duplicate` once, right after it had killed a leader. It now accepts either status in its new cluster, and checks the positions and results.

@@ -230,7 +230,8 @@ fn local_start_prints_working_commands_and_keeps_its_data() {
         .arg(&directory)
         .stdout(Stdio::piped())
         .stderr(Stdio::piped());
-    for expected_status in ["ordered", "duplicate"] {
+    // A call that is resent after the kill may get `duplicate` in the new cluster too.
+    for expected_statuses in [&["ordered", "duplicate"][..], &["duplicate"]] {
         let mut cluster = RunningCommand::spawn(&mut command);
         let lines = read_lines_until(cluster.0.stdout.as_mut().unwrap(), "Press Ctrl-C");
         assert_exit_code(&command.output().unwrap(), 2);
@@ -241,7 +242,12 @@ fn local_start_prints_working_commands_and_keeps_its_data() {
         let output = Command::new("sh").args(["-ec", &script.join("\n")]).output().unwrap();
         assert_exit_code(&output, 0);
         let stdout = String::from_utf8(output.stdout).unwrap();
-        assert_eq!(stdout.matches(expected_status).count(), 2, "{stdout}");
+        for (position, id) in ["open-1", "pay-1"].into_iter().enumerate() {
+            let has_answer = |status| {
+                stdout.contains(&format!("{id:?} {status} at position {position}: posted"))
+            };
+            assert!(expected_statuses.iter().any(has_answer), "{stdout}");
+        }
         assert!(stdout.contains("-250") && stdout.contains("rent"), "{stdout}");
         // The foreground command, the link emulator and 5 of the 6 nodes.
         assert_eq!(count_processes(&directory), 7);
