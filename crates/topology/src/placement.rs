@@ -16,7 +16,7 @@ struct Load {
 #[derive(Clone, Copy)]
 enum FollowerRule {
     Any,
-    /// Those of its own group, which has at least two nodes of each region. Three slow or failed nodes then rarely
+    /// Those of its own group, which for five members has at least two nodes of each region. Three slow or failed nodes then rarely
     /// share a lane, a node exchanges entries with few others, and a successor's connections already carry a lane,
     /// so they need no TCP slow start. See `journal/starved-machines.md`.
     SameGroup {
@@ -84,8 +84,12 @@ impl<'a> Placement<'a> {
                 FollowerRule::SameGroup { group_count: (region_node_count / 2).max(1) }
             }
             // The several lanes of one leader share their followers, and so their packets.
-            3 if is_uniform && lane_count <= nodes.len() => {
+            3 if is_uniform && lane_count == nodes.len() => {
                 FollowerRule::DistinctPairs { region_node_count }
+            }
+            // With fewer lanes, distinct pairs would put some nodes into three lanes and others into none.
+            3 if is_uniform && lane_count < nodes.len() => {
+                FollowerRule::SameGroup { group_count: region_node_count }
             }
             _ => FollowerRule::Any,
         };
@@ -133,7 +137,7 @@ impl<'a> Placement<'a> {
 /// with the farthest as first successor: its followers' votes reach it soonest after it notices
 /// the failure itself. Five members are two in the home region, two in the nearest (one is the
 /// first successor) and one in the next. Within a region, a lane's members avoid each other's
-/// machines. Five then stay in the leader's group. Three share no other lane, unless a node leads several.
+/// machines. Five then stay in the leader's group. Three share no other lane, if each node leads one.
 /// Last, the least loaded node on the least loaded machine is chosen.
 pub fn place_lanes(
     config: &ClusterConfig,
@@ -248,6 +252,16 @@ mod tests {
                 let regions = lane.members.iter().map(|&node| config.get_region_index(node));
                 assert_eq!(BTreeSet::from_iter(regions).len(), 3);
             }
+        }
+    }
+
+    #[test]
+    fn a_third_as_many_lanes_as_nodes_gives_each_node_one() {
+        for lane_count in 1..=8 {
+            let config = build_config([lane_count; 3]);
+            let lanes = place_lanes(&config, lane_count, 3).unwrap();
+            let members = BTreeSet::from_iter(lanes.iter().flat_map(|lane| &lane.members));
+            assert_eq!(members.len(), config.nodes.len(), "lane_count={lane_count}");
         }
     }
 
