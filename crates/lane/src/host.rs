@@ -80,6 +80,7 @@ pub struct LaneHost {
     context: HostContext,
     catch_up: CatchUpScheduler,
     input: InputController,
+    next_limit_broadcast: Timestamp,
     is_delaying_feeds: bool,
     append_window: AppendWindow,
     gateways: GatewaySchedule,
@@ -132,6 +133,7 @@ impl LaneHost {
             unhosted_lanes: recovery.lanes,
             catch_up: CatchUpScheduler::new(),
             input: InputController::default(),
+            next_limit_broadcast: now,
             is_delaying_feeds: false,
             append_window: AppendWindow::default(),
             context: HostContext {

@@ -28,6 +28,9 @@ const DRAIN_TIME: Duration = Duration::from_millis(400);
 const RATE_AVERAGING_TIME: Duration = Duration::from_millis(150);
 /// Without a queue the budget doubles in this time, and then faster: its exponent is the square of the time.
 const DOUBLING_TIME: Duration = Duration::from_millis(1200);
+/// It starts from the rate at the last queue, or from a quarter of the peak rate, which decays with this time
+/// constant. A queue of other traffic can have stopped all lanes.
+const PEAK_DECAY_TIME: Duration = Duration::from_secs(4);
 const CAPACITY_BYTES_PER_S_MIN: f64 = 16_384.0;
 /// A node that can receive two lanes copies this many entries of one in under 1.5 s, with the default rounds.
 const SHORT_BACKLOG_COUNT: u64 = 350;
@@ -47,6 +50,8 @@ pub struct FollowedLane {
 pub struct Leader {
     pub node: NodeId,
     pub is_silent: bool,
+    /// Whether it reports that it is degraded or catching up, so that its own egress may delay its appends.
+    pub is_starved: bool,
     /// What it reports as its own lateness.
     pub lateness: Duration,
     /// By how much small messages to its region take longer than they did.
@@ -112,6 +117,7 @@ pub struct InputController {
     lanes: BTreeMap<LaneId, LaneInput>,
     /// Present while the input is limited.
     saturation: Option<Saturation>,
+    peak_bytes_per_s: f64,
     release_end: Timestamp,
     updated_at: Timestamp,
 }
@@ -180,6 +186,9 @@ impl InputController {
         if !self.is_limiting() || queues.iter().any(|queue| !queue.leader.is_silent) {
             queues.retain(|queue| !queue.leader.is_silent);
         }
+        if queues.iter().any(|queue| !queue.leader.is_starved) {
+            queues.retain(|queue| !queue.leader.is_starved);
+        }
         if !self.is_limiting() && !is_starved(&queues, is_degraded) {
             return (now < self.release_end).then(BTreeMap::new);
         }
@@ -230,7 +239,10 @@ impl InputController {
             input.bytes_per_s += weight * (sample - input.bytes_per_s);
             input.demand.take_if(|&mut (_, lease_end)| now >= lease_end);
         }
-        self.lanes.values().map(|input| input.bytes_per_s).sum()
+        let bytes_per_s = self.lanes.values().map(|input| input.bytes_per_s).sum();
+        let decay = 1.0 - elapsed.div_duration_f64(PEAK_DECAY_TIME).min(1.0);
+        self.peak_bytes_per_s = f64::max(bytes_per_s, decay * self.peak_bytes_per_s);
+        bytes_per_s
     }
 
     fn find_demand(&self, lane: LaneId) -> Option<AppendDemand> {
@@ -282,7 +294,8 @@ impl InputController {
         }
         let Saturation { capacity_bytes_per_s, time } = *self.saturation.as_ref()?;
         let age = now.duration_since(time).div_duration_f64(DOUBLING_TIME);
-        let budget = capacity_bytes_per_s * (age * age).exp2();
+        let start_bytes_per_s = capacity_bytes_per_s.max(self.peak_bytes_per_s / 4.0);
+        let budget = start_bytes_per_s * (age * age).exp2();
         if age > 1.0 && budget > 4.0 * received_bytes_per_s {
             tracing::info!("input no longer limited");
             self.saturation = None;

@@ -15,6 +15,7 @@ use crate::lane::Lane;
 /// A starved node passes entries on to its readers this late. They then leave for another member, and still get
 /// every entry if they reach none.
 const FEED_DELAY: Duration = Duration::from_secs(1);
+const LIMIT_BROADCAST_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Sends each node of `items` one message with its values.
 fn send_grouped<T>(
@@ -55,7 +56,7 @@ impl LaneHost {
         }
     }
 
-    /// All members get the limits of a lane, so that a new leader starts with them.
+    /// Other members than a lane's leader get its limits too, but rarely. A new leader thus starts with them.
     fn send_limits(&mut self, now: Timestamp, ambient_delay: Duration, outbox: &mut Outbox) {
         let followed = self.lanes.iter().filter_map(|lane| self.describe_input(lane)).collect();
         let is_degraded = self.context.health.is_degraded();
@@ -63,9 +64,16 @@ impl LaneHost {
         else {
             return;
         };
+        let is_for_all = now >= self.next_limit_broadcast;
+        if is_for_all {
+            self.next_limit_broadcast = now + LIMIT_BROADCAST_INTERVAL;
+        }
+        let is_due = |node| {
+            is_for_all || self.iter_members().any(|member| member.get_leader() == Some(node))
+        };
         let items = self.iter_members().flat_map(|member| {
             let limit = limits.get(&member.get_lane()).map(|&limit| (member.get_lane(), limit));
-            member.iter_peers().map(move |node| (node, limit))
+            member.iter_peers().filter(|&node| is_due(node)).map(move |node| (node, limit))
         });
         send_grouped(items, LaneMessage::AppendLimits, outbox);
     }
@@ -84,10 +92,12 @@ impl LaneHost {
     fn describe_input(&self, lane: &Lane) -> Option<FollowedLane> {
         let (member, peers) = (lane.get_member(), &self.context.peers);
         let leader = member.get_leader().and_then(|node| {
+            let report = peers.find_report(node)?;
             Some(Leader {
                 node,
+                is_starved: report.is_degraded || report.is_catching_up,
                 is_silent: peers.find_live_report(node).is_none(),
-                lateness: Duration::from_micros(peers.find_report(node)?.lateness_us.into()),
+                lateness: Duration::from_micros(report.lateness_us.into()),
                 path_rise: self.get_path_rise(node),
             })
         });
@@ -99,13 +109,14 @@ impl LaneHost {
         })
     }
 
-    /// Returns the queue that an overload of most lane nodes explains.
+    /// Returns the queue that the jitter of most lane nodes explains, or their overload.
     fn measure_ambient_delay(&self) -> Duration {
         let peers = &self.context.peers;
         let latenesses = (peers.iter_live_reports())
             .map(|(_, report)| Duration::from_micros(report.lateness_us.into()));
         let count = peers.iter_live_reports().count() / 2 + 1;
-        2 * select_common_value(latenesses, count).saturating_sub(peers.get_timeout_min())
+        let lateness = select_common_value(latenesses, count);
+        lateness / 3 + 2 * lateness.saturating_sub(peers.get_timeout_min())
     }
 
     pub(super) fn handle_append_demands(
