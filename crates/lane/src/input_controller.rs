@@ -16,9 +16,11 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(30);
 const LEASE: Duration = Duration::from_millis(500);
 /// A connection's delay is the least of this many intervals, so a pause of either node is no queue.
 const DELAY_INTERVAL_COUNT: usize = 3;
-/// The queues that start the limits: for a lane with a demand or on a degraded node, and otherwise.
-const DEMAND_QUEUE_MAX: Duration = Duration::from_millis(30);
-const QUEUE_MAX: Duration = Duration::from_millis(100);
+/// The queue that starts the limits. Admission keeps that of an overloaded lane shorter, so only a lane that
+/// commits without this node reaches it.
+const QUEUE_MAX: Duration = Duration::from_millis(200);
+/// The same for a degraded node, which is known to stand out.
+const DEGRADED_QUEUE_MAX: Duration = Duration::from_millis(30);
 /// The queues that the limits maintain: for a lane with a demand, and for any other.
 const DEMAND_QUEUE_TARGET: Duration = Duration::from_millis(10);
 const QUEUE_TARGET: Duration = Duration::from_millis(40);
@@ -125,8 +127,8 @@ pub struct InputController {
 /// Returns whether some lane's appends queue, and its leader is not the cause: it is on time, or the appends of
 /// most lanes queue.
 fn is_starved(queues: &[LaneQueue], is_degraded: bool) -> bool {
-    queues.iter().any(|&LaneQueue { leader, demand, duration }| {
-        let queue_max = if demand.is_some() || is_degraded { DEMAND_QUEUE_MAX } else { QUEUE_MAX };
+    let queue_max = if is_degraded { DEGRADED_QUEUE_MAX } else { QUEUE_MAX };
+    queues.iter().any(|&LaneQueue { leader, duration, .. }| {
         let queued_count = queues.iter().filter(|other| 4 * other.duration > duration).count();
         duration > queue_max && (2 * leader.lateness < duration || 2 * queued_count > queues.len())
     })

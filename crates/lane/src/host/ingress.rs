@@ -114,7 +114,7 @@ impl LaneHost {
         let peers = &self.context.peers;
         let latenesses = (peers.iter_live_reports())
             .map(|(_, report)| Duration::from_micros(report.lateness_us.into()));
-        let count = peers.iter_live_reports().count() / 2 + 1;
+        let count = peers.iter_live_reports().count().div_ceil(2).max(1);
         let lateness = select_common_value(latenesses, count);
         lateness / 3 + 2 * lateness.saturating_sub(peers.get_timeout_min())
     }
