@@ -144,7 +144,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [The implementation of AES-GCM](cipher-implementation.md)
 - [From the acknowledgement to the result](result-delay.md)
 - [A persistent delay throttled the largest banks](bug-largest-bank-is-throttled.md)
-- [Open: a leader's `busy` shrinks no window](bug-leader-refusals-shrink-no-window.md)
+- [A leader's `busy` shrank no window](bugs/leader-refusals-shrink-no-window.md)
 - [The sources of a gateway's results](result-sources.md)
 - [What a replica costs per round, and its priority](replica-round-cost.md)
 - [The replica's cost per transaction and per round](replica-cost.md)

@@ -23,6 +23,8 @@ connection. It measures the queue ahead of an append, wherever that queue is. I 
 
 ## The append window
 
+[Credit from each leader](leader-credit.md) has replaced it.
+
 No share helps if [one round is larger than 2 s of the link](bugs/restart-behind-saturated-link.md). A leader therefore answers `busy` once its uncommitted bytes exceed what it commits in 0.5 s and a round trip.
 It does so only for 15 s after its appends have queued for most of a second, so an idle cluster still takes any burst at once.
 

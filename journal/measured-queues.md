@@ -1,5 +1,7 @@
 # Admission by queues that are measured where they are
 
+[Credit from each leader](leader-credit.md) has replaced the total window. The window of a client is still the one described here.
+
 ## Problem
 
 Gateways took the latency above its minimum of 2 s for a queue ([the previous design](queue-delay-admission.md)). Every round waits for its slowest lane, so on starved machines that excess is 100 ms without any queue, and

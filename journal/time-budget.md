@@ -134,7 +134,7 @@ postings were unanswered when the run was ended. There were 670 leader changes, 
 
 - **Starved machines explain only a part.** In 28 of 144 samples of 5 s, two members of one group had over 1.7 cores withheld, and the rate averaged 1.16 million. The others averaged 1.42 million despite the backlog, and 42 of them were under 1.3.
   One group with an average of 0.9, 0.1 and 0.4 cores withheld had 130 elections. The hosts' averages were no worse than in the earlier run, so **a regression is possible**; the test below did not find one.
-- The load machines sent 30 MB/s instead of 22, which fits [resends after a leader's `busy`](bug-leader-refusals-shrink-no-window.md).
+- The load machines sent 30 MB/s instead of 22, which fits [resends after a leader's `busy`](bugs/leader-refusals-shrink-no-window.md).
 - The check failed, on coverage and on the sums of 38 of 16,447 blocks. In each of those 38, the banks had fewer complete answers than a replica had positions: 4,825 fewer within the run, which fits calls that ended as `unknown` or without a result, and the rest at its end.
   The other blocks agree. The sums cannot show that the answers within the 38 were right.
 - The traces of two full replicas filled, or nearly filled, their disks.

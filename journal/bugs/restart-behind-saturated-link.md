@@ -39,6 +39,6 @@ Two rows keep the bound, and neither was kept. A small first window makes every 
 `client_with_large_frames_leaves_a_slow_connection`, and at each size up to 500 kB `lane_elects_a_leader_when_only_the_removed_voter_holds_its_removal`. A limit on uncommitted entries would
 refuse everything with a round trip or a sync of over 0.5 s. What is missing is a first window that comes from a rate that the cluster has proven, which leaders could state in their announcements.
 
-**Fix.** A leader whose links have been saturated admits no more than it commits in about 0.5 s; see [the append window](../egress-budget.md#the-append-window).
+**Fix.** A leader whose links have been saturated admits no more than it commits in about 0.5 s; see [the append window](../egress-budget.md#the-append-window). [Credit from each leader](../leader-credit.md) has since replaced that window.
 
 **Test.** `restart_of_the_only_follower_behind_a_saturated_link_causes_no_long_gap`.

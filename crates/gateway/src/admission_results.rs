@@ -85,6 +85,11 @@ impl Gateway {
                 false => timing.round_trip,
             };
             let forward_queue = excess.saturating_sub(round_trip);
+            self.dispatcher.record_forward_queue(
+                leader.id,
+                forward_queue,
+                timing.wait + round_trip,
+            );
             forward.queue_delay = forward_queue + timing.append_queue;
             let longest_queue = forward_queue.max(timing.append_queue);
             self.congestion.record_queue_delay(leader.id, longest_queue, count);
@@ -99,7 +104,7 @@ impl Gateway {
         {
             self.congestion.record_untimed_admission();
         }
-        let attempts = self.dispatcher.take_request(request_id).into_iter().flatten();
+        let attempts = self.dispatcher.take_request(request_id, Some(now)).into_iter().flatten();
         let mut admission_results = admission_results.iter().copied();
         for attempt in attempts {
             match (attempt.map(|attempt| attempt.read_value()), admission_results.next()) {
@@ -131,6 +136,7 @@ impl Gateway {
             }
             // A lane that is full because the order has stalled does not indicate congestion.
             AdmissionResult::Refused(Refusal::Busy) => {
+                self.dispatcher.record_refusal(now, lane);
                 let status = SubmitStatus::Refused(self.find_outage(now).unwrap_or(Refusal::Busy));
                 return self.sessions.finish_status(attempt, status);
             }

@@ -1,22 +1,16 @@
-//! Sizes the two limits that bound what a gateway has in the cluster.
+//! Sizes the limit of each client, which makes a queue slow the largest one first. The leaders' credit bounds the sum.
 //!
-//! Limits are in **cost**: record bytes, plus an index read per old ID. They follow the **queue delay**, which is
+//! The limit is in **cost**: record bytes, plus an index read per old ID. It follows the **queue delay**, which is
 //! measured at the queues: a forward's wait for its leader, and that of the leader's appends for a majority. The
 //! rest of a latency is the **path**: round trips, syncs and the wait for the slowest lane. Sending less does not
-//! shorten it, so a longer path only enlarges the windows.
+//! shorten it, so a longer path only enlarges the window.
 //!
-//! | Limit | Tolerated queue delay | Effect |
-//! |---|---|---|
-//! | [`TotalWindow`] | 80 ms or more | An overload keeps the cluster busy |
-//! | [`ClientLimit`] | One round for half of the cluster's positions, and more for less | A queue slows the largest client first |
-//!
-//! They change only when answers arrive, and follow the peak rate, which outlasts a stall, so a backlog drains at
+//! It changes only when answers arrive, and follows the peak rate, which outlasts a stall, so a backlog drains at
 //! once. `journal/measured-queues.md` has the reasons and the measurements.
 
 mod client_limit;
 mod queue_delay;
 mod throughput;
-mod total_window;
 
 use std::time::Duration;
 
@@ -24,7 +18,6 @@ use lanecast_protocol::{ClusterConfig, NodeId, Position, Timestamp};
 
 use client_limit::ClientLimit;
 use queue_delay::QueueDelay;
-use total_window::TotalWindow;
 
 /// The time between updates, while answers arrive.
 const INTERVAL: Duration = Duration::from_millis(32);
@@ -34,8 +27,7 @@ const WINDOW_MIN: f64 = (32 << 10) as f64;
 /// A window below this size is sent in one burst. With pacing, it would cost three frames in every
 /// round.
 pub const BURST_MIN: f64 = (16 << 10) as f64;
-/// The most that the path may exceed the configured one. The rest counts as a queue, which bounds those that
-/// are not measured, at disks and aggregators. Attempts time out after 1 s.
+/// The most by which a path above the configured one enlarges the window.
 const PATH_EXCESS_MAX_S: f64 = 0.5;
 /// The path is an average over about this many intervals.
 const PATH_INTERVAL_COUNT: f64 = 4.0;
@@ -60,8 +52,6 @@ pub struct Windows {
     /// and leaves each stage idle in turn.
     pub cost_per_s: f64,
     pub burst: f64,
-    /// Whether the clients together have more than the total window.
-    pub is_full: bool,
 }
 
 impl Windows {
@@ -82,11 +72,8 @@ struct Interval {
     /// The growth of the order.
     position_count: u64,
     queue_s: f64,
-    /// The recent mean path, which is at most `path_max_s`.
+    /// The recent mean path.
     path_s: f64,
-    path_max_s: f64,
-    /// By how much the interval's own mean exceeded `path_max_s`.
-    path_excess_s: f64,
 }
 
 #[derive(Default)]
@@ -117,7 +104,6 @@ pub struct CongestionControl {
     first_sample_at: Option<Timestamp>,
     updated_at: Timestamp,
     updated_end: Position,
-    total: TotalWindow,
     client: ClientLimit,
 }
 
@@ -136,7 +122,6 @@ impl CongestionControl {
             first_sample_at: None,
             updated_at: Timestamp(0),
             updated_end: Position(0),
-            total: TotalWindow::new(path_s),
             client: ClientLimit::new(round_s, path_s),
         }
     }
@@ -173,15 +158,12 @@ impl CongestionControl {
     /// the one that has completed the most.
     pub fn update_windows(&mut self, now: Timestamp, end: Position, total: Usage, largest: Usage) {
         let interval = self.finish_interval(now, end);
-        let total_delay_s = self.total.get_tolerated_delay_s();
-        self.total.update_size(&interval, total);
-        self.client.update_limit(&interval, [total, largest], total_delay_s);
+        self.client.update_limit(&interval, [total, largest]);
         tracing::debug!(
             queue_us = (1e6 * interval.queue_s) as u32,
-            path_ms = (1e3 * (interval.path_s + interval.path_excess_s)) as u32,
-            client_delay_ms = (1e3 * self.client.get_tolerated_delay_s().min(total_delay_s)) as u32,
+            path_ms = (1e3 * interval.path_s) as u32,
+            client_delay_ms = (1e3 * self.client.get_tolerated_delay_s()) as u32,
             kb_per_s = (total.completed_cost as f64 / interval.elapsed_s / 1e3) as u32,
-            total_window_kb = (self.total.size / 1e3) as u32,
             client_window_kb = (self.client.window / 1e3) as u32,
             is_backlogged = total.is_backlogged,
             "interval"
@@ -201,18 +183,12 @@ impl CongestionControl {
             position_count,
             queue_s: self.queue.finish_interval(),
             path_s: self.path_s,
-            path_max_s: self.path_max_s,
-            path_excess_s: (mean_path_s - self.path_max_s).max(0.0),
         }
     }
 
-    /// Returns the limits of each client. `divide` returns the fair share of a window, and whether that
-    /// window is full.
-    pub fn get_windows(&self, divide: impl Fn(f64) -> (f64, bool)) -> Windows {
-        let (share, is_full) = divide(self.total.size);
-        let client = share.min(self.client.window);
-        let cost_per_s = (share / self.total.period_s).min(self.client.cost_per_s);
+    pub fn get_windows(&self) -> Windows {
+        let (client, cost_per_s) = (self.client.window, self.client.cost_per_s);
         let burst = (2.0 * self.round_s * cost_per_s).max(client.min(BURST_MIN));
-        Windows { client, cost_per_s, burst, is_full }
+        Windows { client, cost_per_s, burst }
     }
 }

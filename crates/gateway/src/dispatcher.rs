@@ -7,12 +7,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use lanecast_protocol::limits::RECORD_BYTES_MAX;
 use lanecast_protocol::{
-    BatchBuilder, Checked, Endpoint, ForwardChecksum, ForwardRoute, LaneId, LaneMessage, NodeId,
-    Outbox, RecordChecksum, Refusal, Role, Term, Timestamp, Transaction,
+    BatchBuilder, Checked, Endpoint, ForwardChecksum, ForwardRoute, LaneCredit, LaneId,
+    LaneMessage, NodeId, Outbox, RecordChecksum, Refusal, Role, Term, Timestamp, Transaction,
 };
 use lanecast_timing::RoundCutoff;
 
+use super::forward_queue::ForwardQueue;
+use super::lane_balance::LaneBalance;
+use super::leader_window::{LeaderWindow, RequestCost};
 use super::sessions::Attempt;
 
 /// A request is sent as soon as it reaches this size.
@@ -22,8 +26,6 @@ const REQUEST_BYTES_MAX: usize = 256 << 10;
 const BUSY_TRANSACTION_COUNT: f32 = 32.0;
 /// A flush that is later than this was delayed by a stall, and counts only as this late in the cutoff estimate.
 const TIMER_DELAY_US_MAX: u64 = 2000;
-/// The most unanswered bytes per leader. Above it, the leader's lanes are `busy`.
-const LEADER_BYTES_MAX: usize = 64 << 20;
 /// A request without an answer for this long was lost, or its leader is stopped.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A leader that has not announced itself for this long is unreachable.
@@ -52,7 +54,8 @@ type SentAttempt = Option<Checked<(LaneId, Attempt)>>;
 struct LeaderQueue {
     /// The transactions without a reading of their client's clock, and those with one.
     open_requests: [OpenRequest; 2],
-    unanswered_bytes: usize,
+    window: LeaderWindow,
+    forward_queue: ForwardQueue,
     /// The follower that passes the requests on, and when its offer expires.
     relay: Option<(NodeId, Timestamp)>,
 }
@@ -73,6 +76,7 @@ struct OpenRequest {
     batch: BatchBuilder,
     checksum: ForwardChecksum,
     lanes: Vec<LaneId>,
+    cost: RequestCost,
     attempts: Vec<SentAttempt>,
 }
 
@@ -80,7 +84,7 @@ struct SentRequest {
     /// The key is the request ID.
     leader: Checked<NodeId>,
     sent_at: Timestamp,
-    byte_count: usize,
+    cost: RequestCost,
     /// One element per transaction.
     attempts: Vec<SentAttempt>,
 }
@@ -89,6 +93,7 @@ pub struct Dispatcher {
     /// This machine's wall clock.
     pub unix_ms: u64,
     leaderships: Vec<Leadership>,
+    balances: Vec<LaneBalance>,
     queues: BTreeMap<NodeId, LeaderQueue>,
     requests: BTreeMap<u64, SentRequest>,
     /// A repeated ID would give one request the admission results of another.
@@ -107,6 +112,7 @@ impl Dispatcher {
         Dispatcher {
             unix_ms: 0,
             leaderships: vec![Leadership::default(); lane_count],
+            balances: vec![LaneBalance::default(); lane_count],
             queues: BTreeMap::new(),
             requests: BTreeMap::new(),
             next_request_id: Checked::new(first_request_id),
@@ -210,6 +216,69 @@ impl Dispatcher {
         self.leaderships[lane.to_index()].full_disk_until = now + LEADER_TIMEOUT;
     }
 
+    pub fn handle_credit(
+        &mut self,
+        now: Timestamp,
+        leader: NodeId,
+        credits: &[LaneCredit],
+        round_duration: Duration,
+    ) {
+        let available_bytes = credits.iter().map(|&credit| {
+            let balance = &mut self.balances[credit.lane.to_index()];
+            balance.update_credit(now, credit, round_duration);
+            // A lane whose window has shrunk must not block the others.
+            balance.get_available_bytes().max(-(RECORD_BYTES_MAX as i64))
+        });
+        self.queues.entry(leader).or_default().window.available_bytes = available_bytes.sum();
+    }
+
+    /// Returns whether `attempt` may be forwarded in `lane` now. Requires a route.
+    #[inline]
+    pub fn has_credit(&mut self, now: Timestamp, lane: LaneId, attempt: Attempt) -> bool {
+        let (term, balance) =
+            (self.leaderships[lane.to_index()].term, &mut self.balances[lane.to_index()]);
+        let queue = self.queues.entry(term.get_owner()).or_default();
+        let is_relayed = queue.relay.is_some_and(|(_, expires_at)| now < expires_at);
+        let is_credited = balance.is_valid(now, term, is_relayed);
+        queue.window.has_room(now, attempt, is_credited)
+            && (!is_credited || balance.has_credit(now))
+    }
+
+    /// Returns the pace of `lane`, or an estimate if its leader states none.
+    pub fn get_bytes_per_s(&self, lane: LaneId) -> f64 {
+        let leader = self.leaderships[lane.to_index()].term.get_owner();
+        let estimate_rate = || Some(self.queues.get(&leader)?.window.estimate_uncredited_rate());
+        self.balances[lane.to_index()].get_bytes_per_s().or_else(estimate_rate).unwrap_or(0.0)
+    }
+
+    /// Records that `leader` has answered a request after `queue_delay` besides its `path`.
+    pub fn record_forward_queue(&mut self, leader: NodeId, queue_delay: Duration, path: Duration) {
+        self.queues.entry(leader).or_default().forward_queue.record_answer(queue_delay, path);
+    }
+
+    /// Tells each leader how long the requests to it queue, if that is due.
+    pub fn report_forward_queues(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        for request in self.requests.values().rev() {
+            let queue = self.queues.get_mut(request.leader.get_unverified());
+            queue
+                .into_iter()
+                .for_each(|queue| queue.forward_queue.record_unanswered(request.sent_at));
+        }
+        for (&node, queue) in &mut self.queues {
+            let is_direct = queue.select_route(now, node).1 == ForwardRoute::Direct;
+            if let Some(delay_us) = queue.forward_queue.take_report(now).filter(|_| is_direct) {
+                let message = LaneMessage::ForwardQueue { delay_us };
+                outbox.send_message(Endpoint { node, role: Role::Lane }, message);
+            }
+        }
+    }
+
+    /// Records that the leader of `lane` has answered `busy`.
+    pub fn record_refusal(&mut self, now: Timestamp, lane: LaneId) {
+        let leader = self.leaderships[lane.to_index()].term.get_owner();
+        self.queues.entry(leader).or_default().window.record_refusal(now);
+    }
+
     /// Queues `transaction` for the leader of `lane`. `client_unix_ms` was read after its submission.
     #[inline]
     pub fn forward_transaction(
@@ -228,13 +297,12 @@ impl Dispatcher {
         }
         let leader = leadership.term.get_owner();
         let queue = self.queues.entry(leader).or_default();
-        if queue.unanswered_bytes >= LEADER_BYTES_MAX {
-            return Err(Refusal::Busy);
-        }
         self.transaction_count = self.transaction_count.saturating_add(1);
         let request_index = usize::from(client_unix_ms.is_some());
         let request = &mut queue.open_requests[request_index];
         request.client_unix_ms = request.client_unix_ms.max(client_unix_ms);
+        queue.window.add_attempt(attempt, &mut request.cost);
+        self.balances[lane.to_index()].add_record(attempt.record_bytes);
         request.batch.push(transaction);
         request.checksum.add_record(lane, checksum);
         request.lanes.push(lane);
@@ -280,11 +348,25 @@ impl Dispatcher {
         self.requests.get(&request_id).map(|request| request.sent_at)
     }
 
-    /// Removes the request and returns the lane and attempt of each of its transactions.
-    pub fn take_request(&mut self, request_id: u64) -> Option<Vec<SentAttempt>> {
+    /// Removes the request, and returns the lane and attempt of each of its transactions. `answered_at` is `None` after
+    /// a timeout.
+    pub fn take_request(
+        &mut self,
+        request_id: u64,
+        answered_at: Option<Timestamp>,
+    ) -> Option<Vec<SentAttempt>> {
         let request = self.requests.remove(&request_id)?;
         let leader = request.leader.read_with_key(request_id);
-        self.queues.entry(leader).or_default().unanswered_bytes -= request.byte_count;
+        let window = &mut self.queues.entry(leader).or_default().window;
+        match answered_at {
+            Some(now) => window.record_answer(now, request_id, request.cost),
+            None => window.record_timeout(request_id, request.cost),
+        }
+        for (lane, attempt) in request.attempts.iter().flatten().map(Checked::get_unverified) {
+            if let Some(balance) = self.balances.get_mut(lane.to_index()) {
+                balance.remove_record(attempt.record_bytes);
+            }
+        }
         Some(request.attempts)
     }
 
@@ -297,7 +379,9 @@ impl Dispatcher {
             if let Some(attempt) =
                 attempt.take_if(|attempt| lanes.contains(&attempt.read_value().0))
             {
-                abandon(attempt.read_value().1);
+                let (lane, attempt) = attempt.read_value();
+                self.balances[lane.to_index()].remove_record(attempt.record_bytes);
+                abandon(attempt);
             }
         }
     }
@@ -307,7 +391,7 @@ impl Dispatcher {
         while let Some((&request_id, request)) = self.requests.first_key_value()
             && now.duration_since(request.sent_at) >= REQUEST_TIMEOUT
         {
-            let attempts = self.take_request(request_id).into_iter().flatten();
+            let attempts = self.take_request(request_id, None).into_iter().flatten();
             attempts.flatten().for_each(|attempt| abandon(attempt.read_value().1));
         }
     }
@@ -328,10 +412,9 @@ impl Dispatcher {
     ) {
         let queue = self.queues.entry(leader).or_default();
         let request = &mut queue.open_requests[request_index];
-        let (byte_count, request_id) =
-            (request.batch.get_byte_count(), self.next_request_id.read_value());
+        let (cost, request_id) =
+            (std::mem::take(&mut request.cost), self.next_request_id.read_value());
         self.next_request_id = Checked::new(request_id + 1);
-        queue.unanswered_bytes += byte_count;
         let attempts: Vec<_> = request.attempts.drain(..).collect();
         let lanes = request.lanes.drain(..).collect();
         let checksum = std::mem::take(&mut request.checksum).bind_request(request_id);
@@ -342,8 +425,7 @@ impl Dispatcher {
             LaneMessage::Forward { route, request_id, client_unix_ms, lanes, checksum, batch };
         outbox.send_message(Endpoint { node, role: Role::Lane }, message);
         let leader = Checked::with_key(request_id, leader);
-        self.requests
-            .insert(request_id, SentRequest { leader, sent_at: now, byte_count, attempts });
+        self.requests.insert(request_id, SentRequest { leader, sent_at: now, cost, attempts });
     }
 }
 

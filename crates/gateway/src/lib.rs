@@ -6,7 +6,7 @@
 //! `unknown`, and the client submits again. It returns a refusal only for an attempt that no leader
 //! has admitted.
 //!
-//! An attempt passes through `submissions`, `dispatcher`, `admission_results` and `results`, in that order.
+//! An attempt passes through `submissions`, `lane_backlog` if its lane lacks credit, `dispatcher`, `admission_results` and `results`, in that order.
 //! Wherever it waits, it is `Checked` together with what is known of it, so damaged memory stops the process instead of changing an answer.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -16,6 +16,11 @@ mod answer_queue;
 mod congestion;
 mod credit;
 mod dispatcher;
+mod forward_queue;
+mod lane_backlog;
+mod lane_balance;
+mod lane_queue;
+mod leader_window;
 mod lookups;
 mod quotas;
 mod reachability;
@@ -42,6 +47,7 @@ use lanecast_timing::{CalibratedClock, RoundCutoff};
 use admission_results::{EntryWaiters, LeaderTiming};
 use congestion::{CongestionControl, Windows};
 use dispatcher::Dispatcher;
+use lane_queue::LaneQueue;
 use lookups::Lookups;
 use reachability::Reachability;
 use results::ResultTracker;
@@ -69,8 +75,14 @@ pub struct Gateway {
     slowness: SlownessDetector,
     /// As of the last flush.
     windows: Windows,
-    /// The size of the queues of all clients.
+    /// The size of the queues of all clients and lanes.
     queued_bytes: usize,
+    lane_queues: Vec<LaneQueue>,
+    /// The attempts in `lane_queues`, and the queue to serve first.
+    lane_queued_count: usize,
+    next_lane_index: usize,
+    /// Whether a leader has granted credit since the last poll.
+    has_new_credit: bool,
     /// The next value of `sessions.old_end`, and when it takes effect.
     next_old_end: (Position, Timestamp),
     dispatcher: Dispatcher,
@@ -109,10 +121,14 @@ impl Gateway {
     ) -> Gateway {
         let congestion = CongestionControl::new(&config, &node.region);
         Gateway {
-            windows: congestion.get_windows(|total| (total, false)),
+            windows: congestion.get_windows(),
             congestion,
             slowness: SlownessDetector::default(),
             queued_bytes: 0,
+            lane_queues: config.lanes.iter().map(|_| LaneQueue::default()).collect(),
+            lane_queued_count: 0,
+            next_lane_index: 0,
+            has_new_credit: false,
             next_old_end: (Position(0), now),
             clock: CalibratedClock::new(&config, node, now),
             sessions: Sessions::new(node.draining, config.get_failure_timeout()),
@@ -170,9 +186,7 @@ impl Gateway {
             Input::Request { session, request } => {
                 self.handle_request(now, session, request, outbox)
             }
-            Input::SessionClosed { session } => {
-                self.queued_bytes -= self.sessions.close_session(session)
-            }
+            Input::SessionClosed { session } => self.close_session(session),
             Input::ConfigChanged(config) => self.adopt_config(now, config),
         }
     }
@@ -185,6 +199,9 @@ impl Gateway {
         if self.queued_bytes > 0 && self.dispatcher.get_flush_time().is_some_and(|time| time <= now)
         {
             self.drain_queues(now, outbox);
+        }
+        if std::mem::take(&mut self.has_new_credit) {
+            self.drain_lane_queues(now, outbox);
         }
         let response_count = outbox.responses.len();
         if now >= self.next_flush {
@@ -213,6 +230,8 @@ impl Gateway {
         self.drain_queues(now, outbox);
         self.order.poll(now, outbox);
         self.results.poll(now, &mut self.sessions, outbox);
+        self.dispatcher.report_forward_queues(now, outbox);
+        self.update_lane_shares(now);
         let terms = self.get_credit_terms(now);
         let is_any_waiting =
             self.sessions.flush_answers(now, &terms, &mut self.status_hold, outbox)
@@ -353,6 +372,11 @@ impl Gateway {
             }
             GatewayMessage::RelayOffer { ref leaderships } => {
                 self.handle_relay_offer(now, source.node, leaderships);
+            }
+            GatewayMessage::Credit { ref lanes } => {
+                let round_duration = self.config.get_round_duration();
+                self.dispatcher.handle_credit(now, source.node, lanes, round_duration);
+                self.has_new_credit = true;
             }
             GatewayMessage::RateReply { sent_at, time } => {
                 self.clock.handle_reply(raw_now, source, sent_at, time);

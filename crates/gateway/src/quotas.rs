@@ -51,16 +51,17 @@ pub struct Quota {
     lookup_tokens: TokenBucket,
     head_tokens: TokenBucket,
     pub queue: VecDeque<QueuedRequest>,
-    pub queued_bytes: usize,
     /// The sessions that had unanswered attempts at the last flush. They share the client's credit.
     pub active_session_count: usize,
     /// The mean size of the records of the latest request.
     pub record_bytes: usize,
-    /// The attempts that are forwarded and have no status.
+    /// The attempts that have left `queue` for a lane, and have no status.
     unanswered_bytes: usize,
     /// Its completions are those since the last [`Quotas::take_usage`].
     usage: Usage,
     backlogged_until: Timestamp,
+    /// The first and the last of the recent waits for a lane.
+    lane_wait_times: [Timestamp; 2],
     /// The cost that pacing has yet to allow for. The cost that may be forwarded now is the burst
     /// size minus this value.
     pacing_debt: f64,
@@ -140,8 +141,30 @@ impl Quota {
     pub fn add_attempt(&mut self, attempt: Attempt) {
         self.transaction_tokens.take_tokens(1);
         self.unanswered_bytes += usize::from(attempt.record_bytes);
-        self.usage.unanswered_cost += attempt.get_cost();
         self.pacing_debt += attempt.get_cost() as f64;
+    }
+
+    /// Counts an added attempt against the window. While it waits for its lane, it must not block those of other lanes.
+    #[inline]
+    pub fn record_forward(&mut self, attempt: Attempt) {
+        self.usage.unanswered_cost += attempt.get_cost();
+    }
+
+    /// Waits for lanes are a backlog once they have recurred for [`BACKLOG_DURATION`], in which the credit of an idle
+    /// lane has grown.
+    pub fn record_lane_wait(&mut self, now: Timestamp) {
+        let [first_time, last_time] = &mut self.lane_wait_times;
+        if now >= std::mem::replace(last_time, now) + BACKLOG_DURATION {
+            *first_time = now;
+        }
+        if now >= *first_time + BACKLOG_DURATION {
+            self.backlogged_until = now + BACKLOG_DURATION;
+        }
+    }
+
+    /// Removes an added attempt that was never forwarded.
+    pub fn discard_attempt(&mut self, attempt: Attempt) {
+        self.unanswered_bytes -= usize::from(attempt.record_bytes);
     }
 
     /// `is_old` states whether the position of `status` was probably read from disk.
@@ -163,14 +186,16 @@ impl Quota {
     }
 
     /// Returns the bytes that one session may have sent beyond those that have left the queue, and
-    /// the refusal for more.
+    /// the refusal for more. `lane_bytes` is the client's share of its lanes' credit.
     pub fn compute_credit_window(
         &self,
         now: Timestamp,
         windows: &Windows,
+        lane_bytes: usize,
     ) -> (usize, Option<Refusal>) {
-        let is_backlogged = self.is_backlogged(now) || windows.is_full;
+        let is_backlogged = self.is_backlogged(now);
         let shared_bytes = (windows.get_credit(is_backlogged) / self.get_cost_per_byte()) as usize;
+        let shared_bytes = shared_bytes.min(lane_bytes);
         let burst_count =
             f64::from(self.limits.transactions_per_s) * TokenBucket::BURST_DURATION.as_secs_f64();
         let own_bytes =
@@ -246,37 +271,6 @@ impl Quotas {
         }
         (total, largest)
     }
-
-    /// Returns the max-min fair share of `total_window`, given what the clients have forwarded and queued,
-    /// and whether that fills it.
-    pub fn compute_fair_share(&self, total_window: f64) -> (f64, bool) {
-        let demands = self.quotas.iter().map(|quota| {
-            quota.usage.unanswered_cost as f64
-                + quota.queued_bytes as f64 * quota.get_cost_per_byte()
-        });
-        let demands = Vec::from_iter(demands.filter(|&demand| demand > 0.0));
-        let is_full = demands.iter().sum::<f64>() > total_window;
-        (divide_window(demands, total_window), is_full)
-    }
-}
-
-/// Returns the limit per client at which `demands` would just fill `window`. If they do not fill it,
-/// the largest may grow by the remainder.
-fn divide_window(mut demands: Vec<f64>, window: f64) -> f64 {
-    let demand_sum: f64 = demands.iter().sum();
-    if demand_sum <= window {
-        return demands.into_iter().fold(0.0, f64::max) + window - demand_sum;
-    }
-    demands.sort_unstable_by(f64::total_cmp);
-    let (mut remainder, mut share) = (window, 0.0);
-    for (index, &demand) in demands.iter().enumerate() {
-        share = remainder / (demands.len() - index) as f64;
-        if demand >= share {
-            break;
-        }
-        remainder -= demand;
-    }
-    share
 }
 
 #[cfg(test)]
@@ -305,7 +299,7 @@ lanes = [{ home_region = "east", members = [1] }]
             let queue_delay = Duration::from_millis(if index == 100 { 46 } else { 0 });
             congestion.record_queue_delay(NodeId(1), queue_delay, 1);
             congestion.record_new_ids(now, Duration::from_millis(4), 1);
-            let window = congestion.get_windows(|total| (total, false)).client as usize;
+            let window = congestion.get_windows().client as usize;
             let completed_cost = if index < 100 { 250 } else { (4 * window).min(2_000_000) };
             let usage = Usage {
                 unanswered_cost: window,
@@ -318,7 +312,7 @@ lanes = [{ home_region = "east", members = [1] }]
             end.0 += usage.ordered_count + 1;
             let total = Usage { position_count: usage.position_count + 1, ..usage };
             congestion.update_windows(now, end, total, usage);
-            congestion.get_windows(|total| (total, false))
+            congestion.get_windows()
         };
         Vec::from_iter((0..200).map(run_interval)).split_off(100)
     }
@@ -342,12 +336,5 @@ lanes = [{ home_region = "east", members = [1] }]
     fn window_of_a_flood_grows_at_a_latency_below_one_round() {
         let sizes = Vec::from_iter(list_flood_windows().iter().map(|windows| windows.client));
         assert!(sizes[0] < 1e6 && sizes[99] > 2.0 * sizes[0], "sizes={sizes:.0?}");
-    }
-
-    #[test]
-    fn fair_share_divides_what_the_small_clients_leave() {
-        let shares = [20.0, 440.0, 2000.0, 9540.0, 9550.0]
-            .map(|window| divide_window(vec![500.0, 10.0, 9000.0, 30.0], window));
-        assert_eq!(shares, [5.0, 200.0, 1460.0, 9000.0, 9010.0]);
     }
 }

@@ -1,22 +1,24 @@
 //! The gateway's client connections, and the answers that are waiting to be sent on them.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use hashbrown::HashMap;
 use lanecast_protocol::limits::CONGESTED_SILENCE;
 use lanecast_protocol::{
-    AttemptTag, ClientId, ClientIdentity, ClusterConfig, LaneRouter, LimitsConfig, Outbox,
+    AttemptTag, ClientId, ClientIdentity, ClusterConfig, LaneId, LaneRouter, LimitsConfig, Outbox,
     Position, Refusal, Response, ResultCode, SessionId, SubmitStatus, Timestamp, Transaction,
 };
 
 use super::answer_queue::AnswerQueue;
-use super::credit::{CreditTerms, SessionCredit};
+use super::credit::{CreditTerms, LaneShare, SessionCredit};
 use super::quotas::{Quota, QuotaIndex, Quotas};
 use super::status_hold::{StatusHold, UNHELD_SESSION_COUNT};
 
 const OUTAGE_CREDIT_BYTES: usize = 4 << 20;
+const IDLE_CREDIT_BYTES_MIN: usize = 256 << 10;
 
 /// One attempt of one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,15 +82,49 @@ impl Session {
         Ok(())
     }
 
-    /// Returns the credit to send, if it has changed. An `outage` refuses attempts at once, so it
+    /// Sends the credit if it has changed, and returns whether it has. An `outage` refuses attempts at once, so it
     /// leaves enough credit for each call to learn its own refusal.
-    fn renew_credit(&mut self, quota: &Quota, terms: &CreditTerms) -> Option<Response> {
+    fn renew_credit(
+        &mut self,
+        id: SessionId,
+        (quota, shares): (&Quota, &mut LaneShares),
+        terms: &CreditTerms,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let (lanes, response_count) = (self.router.get_lanes(), outbox.responses.len());
         let (window_bytes, refusal) = match terms.outage {
             Some(refusal) => (OUTAGE_CREDIT_BYTES, Some(refusal)),
-            None => quota.compute_credit_window(terms.now, &terms.windows),
+            None => {
+                let recent_bytes =
+                    self.credit.measure_recent_bytes(terms.now) * quota.active_session_count;
+                let lane_bytes = shares.sum_lanes(lanes).max(recent_bytes);
+                quota.compute_credit_window(terms.now, &terms.windows, lane_bytes)
+            }
         };
+        if self.credit.has_lane_limits() {
+            let find_window = |lane: LaneId, recent_bytes: usize| {
+                let share =
+                    shares.shares.get(lane.to_index()).filter(|_| terms.outage.is_none())?;
+                // The waiting attempts of a few lanes must leave room in the session's window.
+                let byte_count = share.byte_count / quota.active_session_count.max(1);
+                share
+                    .is_backlogged
+                    .then_some(byte_count.max(recent_bytes).min(window_bytes / lanes.len()))
+            };
+            let limits = self.credit.renew_lane_limits(terms.now, lanes, find_window);
+            outbox.responses.extend(limits.map(|limits| (id, Response::LaneLimits(limits))));
+        }
         let refusal = refusal.or(self.has_outage.then_some(Refusal::Unavailable));
-        self.credit.renew_credit(window_bytes, refusal, terms.is_slow).map(Response::Credit)
+        // What waits for one lane was sent under an earlier window, and must not block the lanes that have credit.
+        let is_open = |lane: &LaneId| {
+            shares.shares.get(lane.to_index()).is_some_and(|share| !share.is_backlogged)
+        };
+        let waiting_bytes = self.credit.lane_queued_bytes.min(terms.windows.client as usize / 2);
+        let extra_bytes =
+            if waiting_bytes > 0 && lanes.iter().any(is_open) { waiting_bytes } else { 0 };
+        let credit = self.credit.renew_credit(window_bytes + extra_bytes, refusal, terms.is_slow);
+        outbox.responses.extend(credit.map(|credit| (id, Response::Credit(credit))));
+        outbox.responses.len() > response_count
     }
 
     /// Sends all queued answers, or an empty frame.
@@ -103,7 +139,28 @@ impl Session {
 }
 
 #[derive(Default)]
+struct LaneShares {
+    /// One element per lane, from the first flush on.
+    shares: Vec<LaneShare>,
+    /// The results of `sum_lanes`, by the first lane and the count, which identify a home region's lanes.
+    sums: BTreeMap<(LaneId, usize), usize>,
+}
+
+impl LaneShares {
+    /// Returns the bytes that a client may have on their way to `lanes`.
+    fn sum_lanes(&mut self, lanes: &[LaneId]) -> usize {
+        *self.sums.entry((lanes[0], lanes.len())).or_insert_with(|| {
+            let shares = lanes.iter().filter_map(|lane| self.shares.get(lane.to_index()));
+            let byte_count: usize = shares.clone().map(|share| share.byte_count).sum();
+            let is_backlogged = shares.clone().any(|share| share.is_backlogged);
+            byte_count.max(if is_backlogged { 0 } else { IDLE_CREDIT_BYTES_MIN })
+        })
+    }
+}
+
+#[derive(Default)]
 pub struct Sessions {
+    lane_shares: LaneShares,
     sessions: HashMap<SessionId, Session>,
     pub quotas: Quotas,
     /// An ID below this position is old: its record is probably not in memory.
@@ -118,6 +175,10 @@ pub struct Sessions {
 impl Sessions {
     pub fn new(is_draining: bool, failure_timeout: Duration) -> Sessions {
         Sessions { is_draining, keepalive_delay: failure_timeout * 2 / 5, ..Sessions::default() }
+    }
+
+    pub fn set_lane_shares(&mut self, shares: Vec<LaneShare>) {
+        self.lane_shares = LaneShares { shares, sums: BTreeMap::new() };
     }
 
     pub fn update_limits(&mut self, limits: &LimitsConfig) {
@@ -137,11 +198,12 @@ impl Sessions {
         identity: &ClientIdentity,
         config: &ClusterConfig,
     ) {
+        let router = config.build_lane_router(identity);
         let session = Session {
             client_id: identity.client_id,
-            router: config.build_lane_router(identity),
+            credit: SessionCredit::new(router.get_lanes().len()),
+            router,
             quota: self.quotas.find_or_insert(identity.client_id, &config.limits),
-            credit: SessionCredit::default(),
             is_active: false,
             is_draining_reported: false,
             has_outage: false,
@@ -157,13 +219,12 @@ impl Sessions {
         self.sessions.insert(id, session);
     }
 
-    /// Drops the session and its queued attempts. Returns their size.
+    /// Drops the session and the attempts in its client's queue. Returns their size, with those in the lanes' queues.
     pub fn close_session(&mut self, id: SessionId) -> usize {
         let Some(session) = self.sessions.remove(&id) else { return 0 };
         let quota = self.quotas.get_quota(session.quota);
         quota.queue.retain(|request| request.session != id);
         quota.active_session_count -= usize::from(session.is_active);
-        quota.queued_bytes -= session.credit.get_queued_bytes();
         session.credit.get_queued_bytes()
     }
 
@@ -180,8 +241,9 @@ impl Sessions {
 
     /// Sends an open session its credit, if that has changed.
     pub fn grant_credit(&mut self, id: SessionId, terms: &CreditTerms, outbox: &mut Outbox) {
-        let (session, quota) = self.get_session_and_quota(id);
-        outbox.responses.extend(session.renew_credit(quota, terms).map(|credit| (id, credit)));
+        let session = self.sessions.get_mut(&id).expect("the session is open");
+        let quota = self.quotas.get_quota(session.quota);
+        session.renew_credit(id, (quota, &mut self.lane_shares), terms, outbox);
     }
 
     /// Pauses the reading of an open session for `byte_count` bytes that it should not have sent.
@@ -275,9 +337,8 @@ impl Sessions {
             quota.active_session_count -= usize::from(session.is_active);
             session.is_active = session.unanswered_count > 0;
             quota.active_session_count += usize::from(session.is_active);
-            let credit = session.renew_credit(quota, terms);
-            let has_credit_frame = credit.is_some();
-            outbox.responses.extend(credit.map(|credit| (id, credit)));
+            let has_credit_frame =
+                session.renew_credit(id, (quota, &mut self.lane_shares), terms, outbox);
             if session.credit.has_submitted() && session.is_draining_reported != self.is_draining {
                 session.is_draining_reported = self.is_draining;
                 outbox.send_response(id, Response::Draining(self.is_draining));
@@ -285,6 +346,8 @@ impl Sessions {
             // Attempts may wait in a paused connection, and silence would move them to another gateway.
             let is_waiting = session.unanswered_count + session.acknowledged_count > 0
                 || now < session.paused_until;
+            // The client may hold calls until its lane limits end.
+            is_any_waiting |= session.credit.has_lane_limits();
             let silence = now.duration_since(session.sent_at);
             let extra_delay =
                 if session.credit.is_congested() { CONGESTED_SILENCE } else { Duration::ZERO };

@@ -1,4 +1,5 @@
-//! Queues the attempts of `Submit` requests per client, and forwards them as the windows allow.
+//! Queues the attempts of `Submit` requests per client, and passes them on as the client's limits allow. One whose
+//! lane lacks credit then waits in that lane's queue, and delays no other.
 //!
 //! Credit keeps each queue about one latency long. An attempt that exceeds the windows is refused
 //! only after it has waited for [`QUEUE_TIMEOUT`], or above [`QUEUED_BYTES_MAX`].
@@ -13,12 +14,13 @@ use lanecast_protocol::{
 use crate::Gateway;
 use crate::admission_results::ENTRY_TIMEOUT;
 use crate::credit::CreditTerms;
+use crate::lane_queue::WaitingAttempt;
 use crate::quotas::{QueuedRequest, QuotaIndex};
 use crate::sessions::Attempt;
 
 /// After this long without a complete round, attempts wait in their queue, and are then refused as `Stalled`.
 const STALL_DURATION_MIN: Duration = Duration::from_secs(1);
-const QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Above this size of all queues, an attempt that must wait is refused at once.
 const QUEUED_BYTES_MAX: usize = 256 << 20;
 /// The most attempts of all sessions that wait for a summary. Further ones are refused as `busy`.
@@ -73,8 +75,7 @@ impl Gateway {
         let excess_bytes = session.credit.record_request(byte_count);
         if count > 0 {
             session.unanswered_count += count;
-            (quota.queued_bytes, quota.record_bytes) =
-                (quota.queued_bytes + byte_count, byte_count / count);
+            quota.record_bytes = byte_count / count;
             self.queued_bytes += byte_count;
             let request = QueuedRequest {
                 session: session_id,
@@ -98,8 +99,10 @@ impl Gateway {
             let (total, largest) = quotas.take_usage(now);
             self.congestion.update_windows(now, end, total, largest);
         }
-        self.windows = self.congestion.get_windows(|total| quotas.compute_fair_share(total));
-        for index in quotas.list_nonempty_queues() {
+        self.windows = self.congestion.get_windows();
+        let indexes = quotas.list_nonempty_queues();
+        self.drain_lane_queues(now, outbox);
+        for index in indexes {
             self.drain_queue(now, index, outbox);
         }
     }
@@ -107,10 +110,7 @@ impl Gateway {
     /// Forwards or refuses the attempts of one client, in order, until one must wait.
     fn drain_queue(&mut self, now: Timestamp, quota_index: QuotaIndex, outbox: &mut Outbox) {
         let outage = self.find_outage(now);
-        // Attempts that time out release their window, so the windows alone would not stop
-        // admission during a stall.
-        let is_admission_stopped = now.duration_since(self.advanced_at) >= ENTRY_TIMEOUT
-            || self.waiter_count >= WAITER_COUNT_MAX;
+        let is_admission_stopped = self.is_admission_stopped(now);
         let quota = self.sessions.quotas.get_quota(quota_index);
         quota.refill_tokens(now);
         quota.advance_pacing(now, &self.windows);
@@ -119,12 +119,13 @@ impl Gateway {
             let may_wait = now.duration_since(request.received_at) < QUEUE_TIMEOUT
                 && self.queued_bytes <= QUEUED_BYTES_MAX;
             let (session, quota) = self.sessions.get_session_and_quota(request.session);
-            let (mut byte_count, mut invalid_bytes, first_index) = (0, 0, request.next_index);
+            let (mut byte_count, mut invalid_bytes, mut dequeued_count) = (0, 0, 0);
             let attempts =
                 request.attempts.iter().zip(request.batch.iter()).skip(request.next_index);
-            for (attempt, transaction) in attempts {
+            'attempts: for (attempt, transaction) in attempts {
                 let (tag, checksum) = attempt.read_with_key(request.session);
                 let record_bytes = transaction.get_record_bytes();
+                let lane_index = session.router.select_lane_index(transaction.id);
                 // `Some(Ok)` if forwarded, `Some(Err)` if refused, `None` if the attempt must wait.
                 let outcome = 'attempt: {
                     if let Err(refusal) = session.check_transaction(transaction) {
@@ -137,8 +138,9 @@ impl Gateway {
                         invalid_bytes += record_bytes;
                         break 'attempt Some(Err(refusal));
                     }
-                    let lane = session.router.select_lane(transaction.id);
-                    if self.dispatcher.has_route(now, lane) {
+                    let lane = session.router.get_lanes()[lane_index];
+                    let has_route = self.dispatcher.has_route(now, lane);
+                    if has_route {
                         if is_admission_stopped {
                             break 'attempt Some(Err(outage.unwrap_or(Refusal::Busy)));
                         }
@@ -156,6 +158,26 @@ impl Gateway {
                         index_cost: quota.get_index_cost(),
                         quota: quota_index,
                     };
+                    let lane_queue = &mut self.lane_queues[lane.to_index()];
+                    if has_route
+                        && !(lane_queue.is_empty()
+                            && self.dispatcher.has_credit(now, lane, attempt))
+                    {
+                        if self.queued_bytes > QUEUED_BYTES_MAX {
+                            break 'attempt Some(Err(Refusal::Busy));
+                        }
+                        let waiting = WaitingAttempt::new(
+                            (attempt, checksum),
+                            transaction,
+                            request.received_at,
+                        );
+                        lane_queue.push_attempt(now, waiting);
+                        quota.add_attempt(attempt);
+                        session.credit.record_lane_wait(now, lane_index, record_bytes);
+                        self.lane_queued_count += 1;
+                        request.next_index += 1;
+                        continue 'attempts;
+                    }
                     let result = self.dispatcher.forward_transaction(
                         now,
                         lane,
@@ -164,7 +186,10 @@ impl Gateway {
                         checksum,
                         outbox,
                     );
-                    Some(result.map(|()| quota.add_attempt(attempt)))
+                    Some(result.map(|()| {
+                        quota.add_attempt(attempt);
+                        quota.record_forward(attempt);
+                    }))
                 };
                 let Some(result) = outcome else { break };
                 if let Err(refusal) = result {
@@ -172,11 +197,11 @@ impl Gateway {
                     session.answers.push_status(tag, SubmitStatus::Refused(refusal));
                 }
                 request.next_index += 1;
+                dequeued_count += 1;
                 byte_count += record_bytes;
+                session.credit.record_dequeue(lane_index, record_bytes);
             }
-            self.stage_timer.record_dequeue(request.received_at, request.next_index - first_index);
-            session.credit.record_dequeue(byte_count);
-            quota.queued_bytes -= byte_count;
+            self.stage_timer.record_dequeue(request.received_at, dequeued_count);
             self.queued_bytes -= byte_count;
             let (session_id, is_waiting) =
                 (request.session, request.next_index < request.attempts.len());
@@ -188,6 +213,12 @@ impl Gateway {
                 return;
             }
         }
+    }
+
+    /// Lanes keep granting credit while another one stalls the order.
+    pub(super) fn is_admission_stopped(&self, now: Timestamp) -> bool {
+        now.duration_since(self.advanced_at) >= ENTRY_TIMEOUT
+            || self.waiter_count >= WAITER_COUNT_MAX
     }
 
     pub(super) fn get_credit_terms(&self, now: Timestamp) -> CreditTerms {

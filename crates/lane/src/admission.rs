@@ -12,9 +12,10 @@ use std::collections::VecDeque;
 use lanecast_protocol::limits::BATCH_BYTES_MAX;
 use lanecast_protocol::{
     AdmissionResult, Batch, BatchBuilder, ControlRecord, DuplicateStatus, Entry, IdHasher, IdKey,
-    IdQueryResult, LogIndex, PayloadHash, RecordChecksum, Refusal, Term, Transaction,
+    IdQueryResult, LogIndex, NodeId, PayloadHash, RecordChecksum, Refusal, Term, Transaction,
 };
 
+use crate::credit_account::CreditAccount;
 use crate::limits::PENDING_BATCH_COUNT_MAX;
 use crate::pending_ids::PendingIds;
 
@@ -28,6 +29,8 @@ struct PendingBatch {
 
 pub struct Admission {
     term: Term,
+    /// `None` until the host has opened it, in the step of the election.
+    pub credit: Option<CreditAccount>,
     first_lookup_sequence: u64,
     /// The IDs of `pending_batches` and `open_batch`, in that order.
     pending: PendingIds,
@@ -61,6 +64,7 @@ impl Admission {
     ) -> Admission {
         Admission {
             term,
+            credit: None,
             first_lookup_sequence,
             pending: PendingIds::new(),
             released_count: 0,
@@ -201,6 +205,19 @@ impl Admission {
         self.record_batch(self.term, index, &batch);
         self.push_waiting_record();
         batch
+    }
+
+    /// Charges the credit of `gateway` for a record of `byte_count` bytes that has got `result`.
+    #[inline]
+    pub fn record_forward(&mut self, gateway: NodeId, byte_count: usize, result: AdmissionResult) {
+        if let Some(account) = &mut self.credit {
+            account.record_forward(gateway, byte_count, result, self.open_index);
+        }
+    }
+
+    /// Returns the record bytes that may still be admitted before the ID index releases some.
+    pub fn count_free_bytes(&self) -> usize {
+        self.pending_bytes_max.saturating_sub(self.pending_bytes + self.open_batch.get_byte_count())
     }
 
     pub fn has_open_batch(&self) -> bool {

@@ -47,6 +47,12 @@ struct GatewayQueue {
     deferred_count: usize,
     next_renewal: Timestamp,
     renewal_count: u64,
+    /// Whether a write has begun that the credit has yet to follow.
+    is_credit_due: bool,
+    /// Whether the last credit was under half of the gateway's share, so that each tick renews it.
+    is_credit_low: bool,
+    /// What the gateway has last reported about its requests. `None` below cluster version 4.
+    forward_queue: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -91,6 +97,9 @@ impl GatewaySchedule {
                     deferred_count: 0,
                     next_renewal: Timestamp(0),
                     renewal_count: 0,
+                    is_credit_due: false,
+                    is_credit_low: false,
+                    forward_queue: None,
                 },
             });
         }
@@ -99,6 +108,29 @@ impl GatewaySchedule {
 
     pub fn iter_gateways(&self) -> impl Iterator<Item = Endpoint> {
         self.queues.iter().map(|queue| queue.gateway)
+    }
+
+    pub fn count_local_gateways(&self) -> usize {
+        self.queues.iter().filter(|queue| queue.is_local).count()
+    }
+
+    pub fn record_forward_queue(&mut self, gateway: NodeId, delay_us: u32) {
+        if let Some(queue) = self.queues.iter_mut().find(|queue| queue.gateway.node == gateway) {
+            queue.forward_queue = Some(Duration::from_micros(delay_us.into()));
+        }
+    }
+
+    pub fn find_forward_queue(&self, gateway: NodeId) -> Option<Duration> {
+        self.queues.iter().find(|queue| queue.gateway.node == gateway)?.forward_queue
+    }
+
+    /// Calls `send` for each gateway whose credit is due. It returns whether that credit is low.
+    pub fn renew_credit(&mut self, mut send: impl FnMut(Endpoint) -> bool) {
+        for queue in &mut self.queues {
+            if queue.admission_results.is_empty() && std::mem::take(&mut queue.is_credit_due) {
+                queue.is_credit_low = send(queue.gateway);
+            }
+        }
     }
 
     /// Returns the number of queued messages.
@@ -117,7 +149,10 @@ impl GatewaySchedule {
     }
 
     pub fn send_all_results(&mut self, outbox: &mut Outbox) {
-        self.queues.iter_mut().for_each(|queue| queue.send_results(outbox));
+        for queue in &mut self.queues {
+            queue.is_credit_due = true;
+            queue.send_results(outbox);
+        }
         self.message_count = 0;
     }
 
@@ -141,7 +176,8 @@ impl GatewaySchedule {
             let is_turn = (tick.ended_round.0 + u64::from(queue.gateway.node.0))
                 .is_multiple_of(shared_count.into());
             let deadline = queue.deferred_at.unwrap_or(tick.time) + wait_max + round_duration / 2;
-            let is_due = is_turn || queue.is_urgent || tick.next_time > deadline;
+            let is_due =
+                is_turn || queue.is_urgent || queue.is_credit_low || tick.next_time > deadline;
             let lead = if queue.is_local && is_due { wait_max } else { Duration::ZERO };
             let is_renewal_due = tick.time + lead >= queue.next_renewal;
             if is_renewal_due {
@@ -153,6 +189,8 @@ impl GatewaySchedule {
                 renewals.push(Renewal { gateway: queue.gateway, has_probe });
             }
             if is_due || is_renewal_due {
+                queue.is_credit_due |=
+                    is_renewal_due || queue.is_credit_low || !queue.admission_results.is_empty();
                 self.message_count -= queue.admission_results.len();
                 queue.send_results(outbox);
             } else if !queue.admission_results.is_empty() {

@@ -2,6 +2,7 @@
 
 mod completions;
 mod control;
+mod credit;
 mod egress;
 mod feeds;
 mod forward_relay;
@@ -30,7 +31,6 @@ use rand::{RngExt, SeedableRng};
 pub(crate) use self::forward_relay::ReplyPath;
 use self::timeliness::WorkerTimers;
 use crate::Effects;
-use crate::append_window::AppendWindow;
 use crate::catch_up::CatchUpScheduler;
 use crate::clock_sync::ClockSync;
 use crate::consensus::Member;
@@ -82,7 +82,8 @@ pub struct LaneHost {
     input: InputController,
     next_limit_broadcast: Timestamp,
     is_delaying_feeds: bool,
-    append_window: AppendWindow,
+    /// As of the last tick or change of leadership.
+    led_lane_count: usize,
     gateways: GatewaySchedule,
     /// The other lane nodes of this region.
     local_peers: Vec<Endpoint>,
@@ -135,7 +136,7 @@ impl LaneHost {
             input: InputController::default(),
             next_limit_broadcast: now,
             is_delaying_feeds: false,
-            append_window: AppendWindow::default(),
+            led_lane_count: 0,
             context: HostContext {
                 config: config.clone(),
                 clock_sync,

@@ -7,12 +7,13 @@
 
 mod admission;
 mod append_pacer;
-mod append_window;
 mod catch_up;
 mod clock_sync;
+mod commit_window;
 mod compression;
 pub mod consensus;
 mod crash_history;
+mod credit_account;
 mod disk_check;
 mod effects;
 mod estimators;

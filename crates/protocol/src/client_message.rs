@@ -202,6 +202,10 @@ pub enum Response {
     /// Only on a link between nodes: the active version, once a control record has raised it.
     ClusterVersion(crate::ClusterVersion),
     StageTimes(crate::StageTimes),
+    /// From a gateway, besides its `Credit`: the lanes whose leaders lack credit for the session's attempts. An attempt
+    /// may start while the session's earlier ones in its lane have fewer record bytes than that lane's limit. It
+    /// replaces the previous list.
+    LaneLimits(Vec<(crate::LaneId, u64)>),
 }
 
 /// How much a session may submit. Sizes are those of the records.

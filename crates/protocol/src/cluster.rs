@@ -164,8 +164,14 @@ impl LaneRouter {
     /// one lane sees an ID with and without a date.
     #[inline]
     pub fn select_lane(&self, transaction_id: &[u8]) -> LaneId {
+        self.lanes[self.select_lane_index(transaction_id)]
+    }
+
+    /// Returns the index of that lane in [`LaneRouter::get_lanes`].
+    #[inline]
+    pub fn select_lane_index(&self, transaction_id: &[u8]) -> usize {
         let hash = xxh3_64_with_seed(crate::BusinessDate::split_id(transaction_id).1, self.seed);
-        self.lanes[((u128::from(hash) * self.lanes.len() as u128) >> 64) as usize]
+        ((u128::from(hash) * self.lanes.len() as u128) >> 64) as usize
     }
 }
 

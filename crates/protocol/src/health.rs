@@ -38,9 +38,6 @@ pub struct HealthReport {
     /// Whether the sender lacks more committed entries of some lane than an election would give it.
     #[serde(skip)]
     pub is_catching_up: bool,
-    /// Whether the sender's appends have queued for most of a recent second.
-    #[serde(skip)]
-    pub is_saturated: bool,
     /// The last round of the sender's summaries.
     pub complete_round: Round,
     /// The number of gateways that answer the sender.

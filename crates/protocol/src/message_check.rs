@@ -90,6 +90,8 @@ impl NodeMessage {
         ) = self
         {
             (leaderships.iter().all(|&(lane, _)| is_lane(lane)), "each lane must be known")
+        } else if let NodeMessage::Gateway(GatewayMessage::Credit { lanes }) = self {
+            (lanes.iter().all(|credit| is_lane(credit.lane)), "each lane must be known")
         } else if let NodeMessage::Gateway(message) = self {
             (
                 message.is_intact(),
@@ -138,9 +140,12 @@ impl LaneMessage {
             | AppendLimits(_)
             | RateReply { .. } => &[Role::Lane],
             RecoveryProbeReply { .. } => &[Role::Lane, Role::Aggregator, Role::Replica],
-            Forward { .. } | IdQuery(_) | RelayedQuery { .. } | LinkReply | RelayRequest => {
-                &[Role::Gateway]
-            }
+            Forward { .. }
+            | IdQuery(_)
+            | RelayedQuery { .. }
+            | ForwardQueue { .. }
+            | LinkReply
+            | RelayRequest => &[Role::Gateway],
             ClockReply(_) | MarkRequest { .. } | Summary(_) => &[Role::Aggregator],
             FeedRequest { .. } => &[Role::Replica, Role::Relay],
             RetentionReport { .. } | RetentionHold { .. } => &[Role::Replica],
@@ -158,6 +163,7 @@ impl GatewayMessage {
             | IdQueryReply(_)
             | RateReply { .. }
             | RelayOffer { .. }
+            | Credit { .. }
             | LinkProbe { .. } => &[Role::Lane],
             Summary(_) => &[Role::Aggregator],
             Results { .. } | ResultLookupReply { .. } => &[Role::Replica],

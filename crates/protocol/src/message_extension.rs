@@ -16,7 +16,7 @@ const EXTENSION_VERSION: ClusterVersion = ClusterVersion(4);
 /// The added fields of one message. Variants are encoded by index, so never reorder them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MessageExtension {
-    Health { is_catching_up: bool, is_saturated: bool },
+    Health { is_catching_up: bool },
     Forward { route: ForwardRoute },
     AdmissionResults { round_trip_us: u32, append_queue_us: u32 },
     HashesRequest { is_poll: bool },
@@ -29,13 +29,8 @@ impl NodeMessage {
     pub(crate) fn remove_added_fields(&mut self) -> Option<MessageExtension> {
         use std::mem::take;
         match self {
-            NodeMessage::Lane(LaneMessage::Health(report))
-                if report.is_catching_up || report.is_saturated =>
-            {
-                Some(MessageExtension::Health {
-                    is_catching_up: take(&mut report.is_catching_up),
-                    is_saturated: take(&mut report.is_saturated),
-                })
+            NodeMessage::Lane(LaneMessage::Health(report)) if report.is_catching_up => {
+                Some(MessageExtension::Health { is_catching_up: take(&mut report.is_catching_up) })
             }
             NodeMessage::Lane(LaneMessage::Forward { route, .. })
                 if *route != ForwardRoute::Direct =>
@@ -64,8 +59,8 @@ impl NodeMessage {
         match (self, extension) {
             (
                 NodeMessage::Lane(LaneMessage::Health(report)),
-                MessageExtension::Health { is_catching_up, is_saturated },
-            ) => (report.is_catching_up, report.is_saturated) = (is_catching_up, is_saturated),
+                MessageExtension::Health { is_catching_up },
+            ) => report.is_catching_up = is_catching_up,
             (
                 NodeMessage::Lane(LaneMessage::Forward { route: field, .. }),
                 MessageExtension::Forward { route },
@@ -95,28 +90,31 @@ impl NodeMessage {
         let is_new = matches!(self.remove_added_fields(), Some(MessageExtension::Forward { .. }))
             || matches!(
                 self,
-                NodeMessage::Gateway(GatewayMessage::RelayOffer { .. })
-                    | NodeMessage::Lane(
-                        LaneMessage::RelayRequest
-                            | LaneMessage::RelayedResults { .. }
-                            | LaneMessage::RelayedQuery { .. }
-                            | LaneMessage::RelayedQueryReply { .. }
-                            | LaneMessage::AppendDemands(_)
-                            | LaneMessage::AppendLimits(_)
-                    )
+                NodeMessage::Gateway(
+                    GatewayMessage::RelayOffer { .. } | GatewayMessage::Credit { .. }
+                ) | NodeMessage::Lane(
+                    LaneMessage::RelayRequest
+                        | LaneMessage::RelayedResults { .. }
+                        | LaneMessage::RelayedQuery { .. }
+                        | LaneMessage::RelayedQueryReply { .. }
+                        | LaneMessage::AppendDemands(_)
+                        | LaneMessage::AppendLimits(_)
+                        | LaneMessage::ForwardQueue { .. }
+                )
             );
         (!is_new).then_some(self)
     }
 }
 
 impl Response {
-    /// Returns the form that a session of `wire_version` reads. Client and node versions have equal numbers.
-    pub fn convert_to_version(mut self, wire_version: u16) -> Response {
-        if wire_version < EXTENSION_VERSION.0
-            && let Response::StageTimes(times) = &mut self
-        {
-            times.0.retain(|&stage, _| stage <= Stage::Step);
+    /// Returns the form that a session of `wire_version` reads, if any. Client and node versions have equal numbers.
+    pub fn convert_to_version(mut self, wire_version: u16) -> Option<Response> {
+        match &mut self {
+            _ if wire_version >= EXTENSION_VERSION.0 => {}
+            Response::StageTimes(times) => times.0.retain(|&stage, _| stage <= Stage::Step),
+            Response::LaneLimits(_) => return None,
+            _ => {}
         }
-        self
+        Some(self)
     }
 }

@@ -111,6 +111,8 @@ pub enum LaneMessage {
     /// From a follower, repeatedly while it cannot receive all its lanes: the entry bytes per second that it asks
     /// for in each lane that it shares with the receiver. A lane that is not listed has no limit.
     AppendLimits(Vec<(LaneId, u64)>),
+    /// From a gateway that forwards to the receiver, periodically and on change: how long its requests queue before their admission.
+    ForwardQueue { delay_us: u32 },
 }
 
 /// How much a lane depends on a follower that is late.
@@ -179,6 +181,19 @@ pub enum GatewayMessage {
     LinkProbe { is_answered: bool },
     /// The reply to [`LaneMessage::RelayRequest`]: the lanes in which the sender follows a live leader.
     RelayOffer { leaderships: Vec<(LaneId, Term)> },
+    /// From a lane node, after its admission results and before its `Leaderships`: one element per lane that it leads.
+    Credit { lanes: Vec<LaneCredit> },
+}
+
+/// What one gateway may forward to one lane. It replaces the previous credit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneCredit {
+    pub lane: LaneId,
+    pub term: Term,
+    /// A transaction may be forwarded while those without admission results have fewer record bytes than this.
+    pub available_bytes: i32,
+    /// The pace at which the gateway may do so.
+    pub bytes_per_s: u32,
 }
 
 /// A message to an aggregator.

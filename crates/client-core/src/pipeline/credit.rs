@@ -10,23 +10,44 @@ const LARGE_CLIENT_BYTES: u64 = 16_000_000;
 const METER_PERIOD: Duration = Duration::from_secs(1);
 
 /// The gateway's latest credit, and the record bytes sent on the connection.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct CreditBalance {
     credit: Credit,
     sent_bytes: u64,
     has_requested: bool,
-}
-
-impl Default for CreditBalance {
-    fn default() -> CreditBalance {
-        let bytes = INITIAL_CREDIT_BYTES;
-        let credit =
-            Credit { limit_bytes: bytes, window_bytes: bytes, refusal: None, is_slow: false };
-        CreditBalance { credit, sent_bytes: 0, has_requested: false }
-    }
+    /// The sent bytes and the limit of each of the client's lanes.
+    lanes: Vec<[u64; 2]>,
+    has_lane_limits: bool,
 }
 
 impl CreditBalance {
+    pub fn new(lane_count: usize) -> CreditBalance {
+        let bytes = INITIAL_CREDIT_BYTES;
+        let credit =
+            Credit { limit_bytes: bytes, window_bytes: bytes, refusal: None, is_slow: false };
+        let lanes = vec![[0, u64::MAX]; lane_count.max(1)];
+        CreditBalance { credit, sent_bytes: 0, has_requested: false, lanes, has_lane_limits: false }
+    }
+
+    /// Replaces the limits of all lanes. `limits` has the index of each limited one.
+    pub fn update_lane_limits(&mut self, limits: impl Iterator<Item = (usize, u64)>) {
+        self.lanes.iter_mut().for_each(|[_, limit_bytes]| *limit_bytes = u64::MAX);
+        self.has_lane_limits = false;
+        for (lane_index, limit_bytes) in limits {
+            (self.lanes[lane_index][1], self.has_lane_limits) = (limit_bytes, true);
+        }
+    }
+
+    pub fn has_lane_limits(&self) -> bool {
+        self.has_lane_limits
+    }
+
+    #[inline]
+    pub fn has_lane_credit(&self, lane_index: u16) -> bool {
+        let [sent_bytes, limit_bytes] = self.lanes[usize::from(lane_index)];
+        sent_bytes < limit_bytes
+    }
+
     /// Returns true once per connection.
     pub fn take_first_request(&mut self) -> bool {
         !std::mem::replace(&mut self.has_requested, true)
@@ -52,11 +73,15 @@ impl CreditBalance {
         self.credit.refusal
     }
 
-    /// Counts a record of `record_bytes` if any credit remains, and returns whether it does.
+    /// Counts a record of `record_bytes` if any credit remains for it, and returns whether it does.
     #[inline]
-    pub fn try_spend(&mut self, record_bytes: u64) -> bool {
-        let has_credit = self.sent_bytes < self.credit.limit_bytes;
-        self.sent_bytes += if has_credit { record_bytes } else { 0 };
+    pub fn try_spend(&mut self, lane_index: u16, record_bytes: u64) -> bool {
+        let has_credit =
+            self.sent_bytes < self.credit.limit_bytes && self.has_lane_credit(lane_index);
+        if has_credit {
+            self.sent_bytes += record_bytes;
+            self.lanes[usize::from(lane_index)][0] += record_bytes;
+        }
         has_credit
     }
 }

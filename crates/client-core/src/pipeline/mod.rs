@@ -16,8 +16,8 @@ mod tests;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    Batch, ClientId, ClientIdentity, ClusterConfig, ConnectionBinding, Endpoint, Refusal, Request,
-    Response, ResultCode, SubmitStatus, Timestamp, Transaction,
+    Batch, ClientId, ClientIdentity, ClusterConfig, ConnectionBinding, Endpoint, LaneRouter,
+    Refusal, Request, Response, ResultCode, SubmitStatus, Timestamp, Transaction,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -99,6 +99,7 @@ pub struct MemoryFull;
 pub struct PipelineCore {
     client_id: ClientId,
     options: ClientOptions,
+    router: LaneRouter,
     calls: CallTable,
     pool: GatewayPool,
     flush_timer: FlushTimer,
@@ -138,15 +139,18 @@ impl PipelineCore {
         let pool_random = Xoshiro256PlusPlus::seed_from_u64(random.random());
         let rotation = identity.client_id;
         let pool = GatewayPool::new(config, options.get_region(identity), rotation, pool_random);
+        let router = config.build_lane_router(identity);
+        let credit = CreditBalance::new(router.get_lanes().len());
         PipelineCore {
             client_id: identity.client_id,
             flush_timer: FlushTimer::new(options.get_linger(), config.get_round_duration()),
             options,
             calls: CallTable::new(pool.get_count()),
-            credits: vec![CreditBalance::default(); pool.get_count()],
+            router,
+            window_bytes: credit.get_window_bytes(),
+            credits: vec![credit; pool.get_count()],
             bindings: vec![ConnectionBinding::default(); pool.get_count()],
             pool,
-            window_bytes: CreditBalance::default().get_window_bytes(),
             rate_meter: RateMeter::default(),
             connect_deadline: Timestamp(0),
             is_released: false,
@@ -171,7 +175,7 @@ impl PipelineCore {
             return Err(MemoryFull);
         }
         let (was_open, was_large) = (self.calls.has_open_calls(), self.calls.has_large_frame());
-        self.calls.start_call(tag, transaction);
+        self.calls.start_call(tag, transaction, self.router.select_lane_index(id) as u16);
         let is_planned = was_open || self.flush_timer.get_flush_time().is_some();
         Ok(!is_planned || (!was_large && self.calls.has_large_frame()))
     }
@@ -243,7 +247,7 @@ impl PipelineCore {
 
     pub fn handle_connected(&mut self, now: Timestamp, gateway: GatewayIndex) {
         self.pool.handle_connected(now, gateway);
-        self.credits[gateway.to_index()] = CreditBalance::default();
+        self.credits[gateway.to_index()] = CreditBalance::new(self.router.get_lanes().len());
         self.bindings[gateway.to_index()] = ConnectionBinding::default();
     }
 
@@ -286,6 +290,13 @@ impl PipelineCore {
                 self.pool.handle_frame(now, gateway);
                 self.pool.record_condition(gateway, credit);
                 return self.credits[gateway.to_index()].update_credit(credit);
+            }
+            Response::LaneLimits(limits) => {
+                let lanes = self.router.get_lanes();
+                let limits = (limits.into_iter())
+                    .filter_map(|(lane, bytes)| Some((lanes.binary_search(&lane).ok()?, bytes)));
+                self.pool.handle_frame(now, gateway);
+                return self.credits[gateway.to_index()].update_lane_limits(limits);
             }
             Response::Draining(is_draining) => {
                 return self.pool.set_draining(now, gateway, is_draining);
@@ -338,7 +349,7 @@ impl PipelineCore {
             wait_for_results: self.options.wait_for_results,
             jitter_factor,
             overdue_deadline,
-            resend_margin: RESEND_MARGIN.min(self.options.get_deadline() / 4),
+            resend_margin: self.get_resend_margin(),
         };
         for (attempt, status) in statuses {
             if matches!(status, SubmitStatus::Unknown | SubmitStatus::Refused(Refusal::Unavailable))
@@ -444,6 +455,7 @@ impl PipelineCore {
         probe_time: Option<Timestamp>,
         actions: &mut Vec<Action>,
     ) {
+        let late_deadline = now + self.get_resend_margin();
         let send = &mut |gateway: GatewayIndex, mut request| {
             if let Request::CheckedSubmit { checksum, .. } = &mut request {
                 *checksum = self.bindings[gateway.to_index()].bind_submit(*checksum);
@@ -456,12 +468,14 @@ impl PipelineCore {
             let is_idle = self.calls.get_in_flight_counts()[index] == 0;
             gateway.filter(|_| is_idle).zip(Some(self.credits[index].get_sent_bytes()))
         });
-        self.calls.resend_calls((active, standby), &mut self.credits, send);
+        self.calls.resend_calls((active, standby), &mut self.credits, late_deadline, send);
+        self.calls.send_lane_calls(active, &mut self.credits[active.to_index()], send);
         let counts = self.calls.get_in_flight_counts();
         let alternative = standby.filter(|&standby| {
             self.rate_meter.is_large()
                 && self.pool.is_equivalent(now, active, standby)
                 && self.credits[standby.to_index()].get_refusal().is_none()
+                && !self.credits[standby.to_index()].has_lane_limits()
                 && counts[standby.to_index()] < counts[active.to_index()]
         });
         for gateway in alternative.into_iter().chain([active]) {
@@ -482,19 +496,26 @@ impl PipelineCore {
 
     /// Refuses the new calls that must not wait for the credit of `active` any longer.
     fn refuse_held_calls(&mut self, now: Timestamp, active: GatewayIndex) {
-        let (credit, deadline) = (self.credits[active.to_index()], self.options.get_deadline());
-        if credit.get_available_bytes() > 0 {
-            return;
-        }
-        let refusal = credit.get_refusal();
-        let wait_max = match refusal {
-            Some(Refusal::Busy) if !self.options.retry_refusals => BUSY_WAIT_MAX,
-            Some(Refusal::RateLimited { .. }) if !self.options.retry_refusals => Duration::ZERO,
-            // During an outage, only the gateway knows the refusal of each lane.
-            Some(_) | None => deadline,
+        let (credit, deadline) = (&self.credits[active.to_index()], self.options.get_deadline());
+        let find_deadline_max = |refusal| {
+            let wait_max = match refusal {
+                Some(Refusal::Busy) if !self.options.retry_refusals => BUSY_WAIT_MAX,
+                Some(Refusal::RateLimited { .. }) if !self.options.retry_refusals => Duration::ZERO,
+                // During an outage, only the gateway knows the refusal of each lane.
+                Some(_) | None => deadline,
+            };
+            now + SEND_MARGIN.min(deadline / 2).max(deadline.saturating_sub(wait_max))
         };
-        let margin = SEND_MARGIN.min(deadline / 2).max(deadline.saturating_sub(wait_max));
-        self.calls.refuse_unsent_calls(now + margin, refusal.unwrap_or(Refusal::Busy));
+        self.calls.refuse_lane_calls(find_deadline_max(Some(Refusal::Busy)));
+        if credit.get_available_bytes() == 0 {
+            let refusal = credit.get_refusal();
+            let deadline_max = find_deadline_max(refusal);
+            self.calls.refuse_unsent_calls(deadline_max, refusal.unwrap_or(Refusal::Busy));
+        }
+    }
+
+    fn get_resend_margin(&self) -> Duration {
+        RESEND_MARGIN.min(self.options.get_deadline() / 4)
     }
 
     fn close_connection(&mut self, now: Timestamp, gateway: GatewayIndex) {

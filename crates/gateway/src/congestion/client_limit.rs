@@ -7,6 +7,8 @@ use super::{Interval, Usage, WINDOW_MIN};
 
 /// The least window of a client that no queue limits: 80 ms of 300,000 postings of 250 bytes per second.
 const IDLE_WINDOW: f64 = (6 << 20) as f64;
+/// A client that tolerates a longer queue delay is left to the leaders' credit, which keeps the queue shorter.
+const TOLERATED_DELAY_MAX_S: f64 = 0.08;
 /// A client may have this multiple of a latency's worth in flight, so that its pace limits it, without bursts.
 const HEADROOM: f64 = 1.5;
 /// Slow the changes of the rate. At 1 it oscillates by more than the delay that it tolerates.
@@ -103,14 +105,8 @@ impl ClientLimit {
         self.get_least_delay_s() * self.shares.compute_delay_factor()
     }
 
-    /// `total` covers all clients, and `largest` the one that has completed the most. A client that tolerates
-    /// over `total_delay_s` is left to the total window.
-    pub fn update_limit(
-        &mut self,
-        interval: &Interval,
-        [total, largest]: [Usage; 2],
-        total_delay_s: f64,
-    ) {
+    /// `total` covers all clients, and `largest` the one that has completed the most.
+    pub fn update_limit(&mut self, interval: &Interval, [total, largest]: [Usage; 2]) {
         let &Interval { elapsed_s, path_s, queue_s, position_count, .. } = interval;
         let record_bytes = total.ordered_bytes as f64 / total.ordered_count.max(1) as f64;
         update_rate(&mut self.cluster_rate, position_count as f64 * record_bytes, elapsed_s);
@@ -125,7 +121,7 @@ impl ClientLimit {
 
         let tolerated_s = self.get_tolerated_delay_s();
         let is_limited = total.is_backlogged
-            && tolerated_s < total_delay_s
+            && tolerated_s < TOLERATED_DELAY_MAX_S
             && (self.limit.is_some() || queue_s > tolerated_s);
         if is_limited {
             self.adjust_rate(interval, tolerated_s);

@@ -8,7 +8,6 @@ use lanecast_protocol::{Entry, IdChunk, LaneId, LogIndex, MemberId, NodeId, Roun
 
 use super::LaneHost;
 use crate::TransferCommand;
-use crate::append_window::LedLanes;
 use crate::catch_up::ChunkRequest;
 use crate::consensus::Member;
 use crate::effects::{Consumer, DiskRead, Effects};
@@ -69,28 +68,6 @@ impl LaneHost {
         let tick = (self.context.config.get_round_duration(), ticks.get_round_count());
         let spare_bytes_per_s = self.feeds.get_spare_rate();
         self.catch_up.refill_budget(tick, spare_bytes_per_s, is_any_follower_late, get_live_bytes);
-    }
-
-    /// Recounts the append window. Call it once per tick, after the open batches have been appended.
-    pub(super) fn update_append_window(&mut self, now: Timestamp) {
-        let (context, mut lanes) = (&self.context, LedLanes::default());
-        for member in self.iter_members().filter(|member| member.is_leader()) {
-            let entries = member.get_log().iter_after(member.get_log().get_commit_index());
-            let round_trips = (member.iter_peers())
-                .map(|node| context.get_round_trip_to(node) + self.get_path_rise(node));
-            let duration = round_trips.max().unwrap_or_default() + 2 * context.last_sync_wait;
-            let age = context.config.get_round_duration() * entries.clone().count() as u32;
-            lanes.count += 1;
-            lanes.uncommitted_bytes +=
-                entries.map(|entry| entry.batch.get_record_bytes()).sum::<usize>();
-            lanes.commit_duration = lanes.commit_duration.max(duration);
-            lanes.has_queue |= age > duration + context.peers.get_timeout_min();
-        }
-        let are_peers_saturated = || {
-            let reports = context.peers.iter_live_reports();
-            reports.map(|(_, report)| if report.is_saturated { 1 } else { -1 }).sum::<i32>() > 0
-        };
-        self.append_window.record_tick(now, lanes, are_peers_saturated);
     }
 
     /// Moves the reads of backlogs from `effects` to their queue, starting at `first_index`. Then starts every

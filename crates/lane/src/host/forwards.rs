@@ -8,9 +8,9 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    AdmissionChecksum, AdmissionResult, Batch, CommitTime, DuplicateStatus, ForwardChecksum,
-    GatewayMessage, IdQueryResult, LaneId, LaneMessage, NodeId, RecordChecksum, Refusal, Round,
-    Timestamp, Transaction,
+    AdmissionChecksum, AdmissionResult, Batch, CommitTime, ForwardChecksum, GatewayMessage,
+    IdQueryResult, LaneId, LaneMessage, NodeId, RecordChecksum, Refusal, Round, Timestamp,
+    Transaction,
 };
 
 use super::LaneHost;
@@ -160,22 +160,27 @@ impl LaneHost {
         let sequence =
             (request.may_admit && self.context.wall_clock.has_time()).then_some(request.sequence);
         let time = self.context.wall_clock.get_last_time();
+        // Credit reaches neither a relayed gateway nor any below cluster version 4, so those are refused instead.
+        let lacks_credit =
+            request.relay.is_some() || self.gateways.find_forward_queue(request.gateway).is_none();
+        let lane_count = self.led_lane_count.max(1);
         for (index, transaction) in request.batch.iter().enumerate() {
-            let header_count_max = if self.append_window.is_full() { 0 } else { header_count_max };
-            let lane = self.find_lane(request.lanes[index]);
+            let mut lane = self.find_lane(request.lanes[index]);
+            let is_full = lacks_credit
+                && (lane.as_deref_mut().and_then(Lane::get_admission))
+                    .and_then(|admission| admission.credit.as_ref())
+                    .is_some_and(|account| account.is_full(lane_count));
+            let header_count_max = if is_full { 0 } else { header_count_max };
             let result = decide_admission_result(
-                lane,
+                lane.as_deref_mut(),
                 sequence,
                 (transaction, checksums[index]),
                 (&ids, index),
                 time,
                 header_count_max,
             );
-            if let AdmissionResult::Pending {
-                duplicate_status: DuplicateStatus::Original, ..
-            } = result
-            {
-                self.append_window.record_admission(transaction.get_record_bytes());
+            if let Some(admission) = lane.and_then(Lane::get_admission) {
+                admission.record_forward(request.gateway, transaction.get_record_bytes(), result);
             }
             admission_results.push(result);
         }
@@ -214,7 +219,7 @@ impl LaneHost {
     }
 
     /// Returns how much longer than small messages the appends take to reach the fastest majority, in the
-    /// slowest lane that this node leads. Followers time the health reports that follow the appends. Their replies
+    /// median lane that this node leads. Followers time the health reports that follow the appends. Their replies
     /// wait in the queue of the other direction, so that one counts too.
     fn measure_append_queue(&self) -> Duration {
         let measure_follower = |node: NodeId| {
@@ -233,7 +238,9 @@ impl LaneHost {
             delays.sort_unstable();
             delays.into_iter().take(voters.len() / 2).next_back()
         });
-        delays.max().unwrap_or_default()
+        let mut delays = Vec::from_iter(delays);
+        delays.sort_unstable();
+        delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 }
 

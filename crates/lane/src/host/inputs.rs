@@ -116,6 +116,9 @@ impl LaneHost {
                 let request = ForwardRequest { gateway, relay, request_id, lanes, checksum, batch };
                 self.handle_forward(now, request, client_unix_ms, effects);
             }
+            LaneMessage::ForwardQueue { delay_us } => {
+                self.gateways.record_forward_queue(source.node, delay_us)
+            }
             LaneMessage::RelayRequest => self.offer_relay(now, source, &mut effects.outbox),
             LaneMessage::RelayedResults { gateway, request_id, admission_results, checksum } => {
                 // Without `slack_us`, the gateway takes no sample of its round trip to a leader.

@@ -88,7 +88,7 @@ impl LaneHost {
                 lane.poll_backfill(now, &self.context, effects);
                 lane.poll_retirement(now, &mut effects.outbox);
             }
-            self.update_append_window(now);
+            self.update_credit(now, ended_round);
         }
         self.drain_lanes(now, effects);
         self.submit_urgent_write(now, new_identity, effects);
@@ -132,6 +132,7 @@ impl LaneHost {
             self.gateways.send_all_results(&mut effects.outbox);
         }
         if has_leadership_changed {
+            self.open_credit_accounts(now);
             self.announce_change(&mut effects.outbox);
         }
     }
@@ -226,7 +227,9 @@ impl LaneHost {
         let tick =
             Tick { time: now, ended_round, next_time: ticks.get_next_tick(), completion_time };
         let is_for_all = self.is_disk_full || self.iter_members().any(|member| member.is_leader());
-        for Renewal { gateway, has_probe } in self.gateways.poll_tick(tick, outbox) {
+        let renewals = self.gateways.poll_tick(tick, outbox);
+        self.send_credit(outbox);
+        for Renewal { gateway, has_probe } in renewals {
             if has_probe {
                 self.context.links.send_probe(gateway, outbox);
             }
@@ -239,6 +242,7 @@ impl LaneHost {
     /// The admission results go first, because a gateway abandons its requests once a lane has a new leader.
     fn announce_change(&mut self, outbox: &mut Outbox) {
         self.gateways.send_all_results(outbox);
+        self.send_credit(outbox);
         let announcement = self.build_announcement();
         for gateway in self.gateways.iter_gateways() {
             outbox.send_message(gateway, announcement.clone());

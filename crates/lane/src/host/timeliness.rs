@@ -149,7 +149,6 @@ impl LaneHost {
             is_degraded: health.is_degraded(),
             is_catching_up: self.input.is_limiting()
                 || self.lanes.iter().any(|lane| lane.is_catching_up()),
-            is_saturated: self.append_window.is_saturated(),
             complete_round: order.get_end().round,
             gateway_count: links.count_gateways(),
             gateway_region_mask: links.get_gateway_region_mask(),

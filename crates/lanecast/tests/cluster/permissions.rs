@@ -44,7 +44,7 @@ async fn open_session(
 async fn read_answer(reader: &mut MessageReader<Response>) -> Response {
     loop {
         match reader.read_message().await.unwrap().expect("the session is open") {
-            Response::Credit(_) => {}
+            Response::Credit(_) | Response::LaneLimits(_) => {}
             response => return response,
         }
     }

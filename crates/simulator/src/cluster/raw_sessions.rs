@@ -104,7 +104,10 @@ impl Cluster {
         let Some(raw) = self.find_raw_session(session) else { return false };
         if !matches!(
             response,
-            Response::Answers { .. } | Response::Draining(_) | Response::Credit(_)
+            Response::Answers { .. }
+                | Response::Draining(_)
+                | Response::Credit(_)
+                | Response::LaneLimits(_)
         ) {
             let (request, initial_end) = raw.read.take().expect("each request has one response");
             raw.response = Some(response.clone());

@@ -9,7 +9,7 @@ use std::time::Duration;
 use lanecast_client_core::ClientOptions;
 use lanecast_protocol::{ClientId, NodeId, Role, Settings, Stage, StageHistogram, SubmitStatus};
 use lanecast_simulator::{
-    Call, CallId, ClientHandle, ClientSetup, Cluster, NodeLimits, Stutter, Topology,
+    Call, CallId, ClientHandle, ClientSetup, Cluster, Delivery, NodeLimits, Stutter, Topology,
 };
 
 use crate::support::*;
@@ -535,6 +535,15 @@ fn check_overload_behind_the_leaders(limits: NodeLimits) -> Duration {
     for node in scenario.cluster.list_nodes_with_role(Role::Lane) {
         scenario.cluster.set_node_limits(node, limits);
     }
+    if limits.egress_bytes_per_s.is_some() {
+        // The links allow 20 MB per second only while one of them carries all feeds, and 15 if each carries some.
+        let source = scenario.cluster.get_leader(LANE);
+        scenario.cluster.add_filter(move |envelope| {
+            let is_moved =
+                envelope.message.get_name() == "FeedRequest" && envelope.destination.node != source;
+            if is_moved { Delivery::Drop } else { Delivery::Deliver }
+        });
+    }
     scenario.run_load(0.05, Extra::None, SECOND);
     scenario.run_load(0.15, Extra::None, 5 * SECOND);
     let overload = scenario.run_load(0.15, Extra::None, 3 * SECOND);
@@ -555,12 +564,11 @@ fn overload_of_the_leaders_links_keeps_the_throughput_and_a_short_queue() {
     assert!(p99 < Duration::from_millis(400), "p99={p99:?}");
 }
 
-/// No leader reports this queue, so only the bound on the path limits it.
 #[test]
 fn overload_of_the_disks_keeps_the_throughput_without_timeouts() {
     let limits = NodeLimits { disk_bytes_per_s: Some(20_000_000), ..NodeLimits::default() };
     let p99 = check_overload_behind_the_leaders(limits);
-    assert!(p99 < SECOND, "p99={p99:?}");
+    assert!(p99 < Duration::from_millis(400), "p99={p99:?}");
 }
 
 /// The last bank has 65% of a load of half of the capacity, and gets a backlog of 0.5 s. `lead` before that,

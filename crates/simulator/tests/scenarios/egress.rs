@@ -134,22 +134,6 @@ fn longer_round_trips_slow_no_backlog() {
     assert!(measure_peak_rate(&mut cluster, &sizes) > 100);
 }
 
-#[test]
-fn longer_round_trips_are_no_saturation() {
-    let mut cluster = Cluster::start(Topology::default(), 1);
-    cluster.start_load(Load { rate: 2000.0, ..Load::default() });
-    cluster.run_for(SECOND);
-    for node in get_members(&cluster) {
-        lengthen_round_trips(&mut cluster, node);
-    }
-    let flags = record_messages(&mut cluster, |envelope| match &envelope.message {
-        NodeMessage::Lane(LaneMessage::Health(report)) => Some(report.is_saturated),
-        _ => None,
-    });
-    cluster.run_for(6 * SECOND);
-    assert_eq!(flags.borrow().iter().max(), Some(&false));
-}
-
 /// The delay lasts for long enough to become the usual lag of the order.
 #[test]
 fn node_whose_appends_stay_late_sends_a_replica_its_backlog_at_the_least_rate() {

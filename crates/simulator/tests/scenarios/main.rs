@@ -13,6 +13,7 @@ mod compression;
 mod control;
 mod copies;
 mod corruption;
+mod credit;
 mod dated_ids;
 mod disk_proofs;
 mod disks;

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ConsensusMessage, HistoryPolicy, LaneMessage, LogIndex, NodeId, NodeMessage, Position, Role,
+    ConsensusMessage, Endpoint, GatewayMessage, HistoryPolicy, LaneCredit, LaneMessage, LogIndex,
+    NodeId, NodeMessage, Position, Role,
 };
-use lanecast_simulator::{Cluster, Delivery, Load, RestoreMode, Topology};
+use lanecast_simulator::{Cluster, Delivery, Envelope, Load, RestoreMode, Topology};
 
 use crate::disk_proofs::confirm_waiting_disks;
 use crate::drain::measure_longest_stall;
@@ -508,6 +509,27 @@ fn replicate_change_to(cluster: &mut Cluster, voter_count: usize, holder: NodeId
     });
 }
 
+/// Replaces the credit of `leader`, which would stop the gateways while the lane commits nothing.
+fn grant_unlimited_credit(cluster: &mut Cluster, leader: NodeId) {
+    let term = cluster.find_member(leader, LANE).unwrap().get_term();
+    let credit = LaneCredit { lane: LANE, term, available_bytes: i32::MAX, bytes_per_s: 200 << 20 };
+    cluster.add_filter(move |envelope| match &envelope.message {
+        NodeMessage::Gateway(GatewayMessage::Credit { lanes }) if lanes[0].term == term => {
+            Delivery::Drop
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for(SECOND / 10);
+    for node in cluster.list_nodes_with_role(Role::Gateway) {
+        cluster.inject_message(Envelope {
+            source: Endpoint { node: leader, role: Role::Lane },
+            destination: Endpoint { node, role: Role::Gateway },
+            message: GatewayMessage::Credit { lanes: vec![credit] }.into(),
+            generation_id: 0,
+        });
+    }
+}
+
 /// The other two voters need the vote of the removed one, which has the longest log.
 #[test]
 fn lane_elects_a_leader_when_only_the_removed_voter_holds_its_removal() {
@@ -520,6 +542,7 @@ fn lane_elects_a_leader_when_only_the_removed_voter_holds_its_removal() {
         cluster.wait_until(TIMEOUT, "the old member has its removal", |cluster| {
             !cluster.find_member(from, LANE).unwrap().is_voter()
         });
+        grant_unlimited_credit(&mut cluster, leader);
         for client in cluster.list_clients().into_iter().cycle().take(transfer_count as usize) {
             let id = cluster.generate_id_for_lane(client, LANE);
             let payload = cluster.generate_transfer(client, 32_000);

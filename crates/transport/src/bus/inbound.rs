@@ -114,8 +114,8 @@ impl InboundConnection {
         self.wire_version <= 2
     }
 
-    /// Returns the form of `response` that the peer understands.
-    pub fn convert_response(&self, mut response: Response) -> Response {
+    /// Returns the form of `response` that the peer understands, if any.
+    pub fn convert_response(&self, mut response: Response) -> Option<Response> {
         // Release 0.2.0, the only one that enables no receipts, reports the history as gone after six such answers.
         if let Response::Error { kind: kind @ ErrorKind::TAIL_NOT_SERVED, .. } = &mut response
             && self.is_legacy()

@@ -236,7 +236,7 @@ impl Bus {
         if is_full {
             tracing::warn!(?peer, queued_bytes, "closing a session that does not read");
             state.disconnect();
-        } else if state.queue_message(inbound.convert_response(response)) {
+        } else if inbound.convert_response(response).is_some_and(|item| state.queue_message(item)) {
             self.unflushed[TrafficClass::Session as usize].push(shared.clone());
         }
         let is_over_limit = state.is_over_limit();

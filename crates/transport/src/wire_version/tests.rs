@@ -158,7 +158,9 @@ fn peers_of_version_3_get_only_its_messages() {
         format_line(message)
     });
     let responses = samples::build_samples::<Response>().into_iter();
-    for line in message_lines.chain(responses.map(|item| format_line(item.convert_to_version(3)))) {
+    for line in message_lines
+        .chain(responses.filter_map(|item| item.convert_to_version(3)).map(format_line))
+    {
         let new_name = list_names(&line).into_iter().find(|name| !known_names.contains(name));
         assert_eq!(new_name, None, "{line}");
     }

@@ -11,7 +11,7 @@
 mod sending;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
@@ -26,6 +26,7 @@ use super::{Event, GatewayIndex};
 /// The batch of a frame has at most this size, or one record. No call of a frame gets a position before
 /// all of it has arrived, which takes 0.5 s at 0.5 Mbit/s: well within `PROGRESS_TIMEOUT_INITIAL`.
 const FRAME_BATCH_BYTES: usize = 32 << 10;
+const _: () = assert!(FRAME_BATCH_BYTES <= u16::MAX as usize, "id_offset has 16 bits");
 /// Open calls are flushed at once when their records reach this size.
 pub(super) const LARGE_FRAME_BYTES: usize = 16 << 10;
 /// An attempt's tag is its call's sequence number in the low bits and its attempt number above.
@@ -38,7 +39,7 @@ const BACKOFF_MAX: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
-    /// Queued for a flush, or in backoff.
+    /// Queued for a flush or for its lane, or in backoff.
     Waiting,
     InFlight(GatewayIndex),
     Finished,
@@ -48,9 +49,11 @@ enum Phase {
 struct Call {
     tag: u64,
     /// The offset of the call's ID in its segment's batch. The payload follows the ID.
-    id_offset: u32,
+    id_offset: u16,
     id_bytes: u8,
     payload_bytes: u16,
+    /// Among the client's lanes.
+    lane_index: u16,
     /// Computed from the caller's bytes, so that it also covers the segment's batch.
     checksum: RecordChecksum,
     phase: Phase,
@@ -156,11 +159,14 @@ pub(super) struct CallTable {
     sealed_bytes: u64,
     /// The sealed segments that have an unfinished call.
     segments: VecDeque<Segment>,
-    /// The calls from this sequence number on have never been sent or refused.
+    /// The calls from this sequence number on have never been sent, refused or queued for their lane.
     unsent_sequence: u64,
     resend_queue: VecDeque<u64>,
     /// The calls that have had a refusal, while the credit reports a stall.
     stalled_queue: VecDeque<u64>,
+    /// By index of the lane: the calls that wait for its limit, with their record bytes. No queue is empty.
+    lane_queues: BTreeMap<u16, VecDeque<(u64, u32)>>,
+    lane_queued_bytes: u64,
     backoff_queue: BinaryHeap<Reverse<(Timestamp, u64)>>,
     in_flight_counts: Vec<usize>,
     /// The unfinished calls that wait for their results.
@@ -205,7 +211,7 @@ impl CallTable {
     }
 
     /// Starts a call, or refuses it at once if `transaction` exceeds a size limit.
-    pub fn start_call(&mut self, tag: u64, transaction: Transaction<'_>) {
+    pub fn start_call(&mut self, tag: u64, transaction: Transaction<'_>, lane_index: u16) {
         let Transaction { id, payload, .. } = transaction;
         if let Err(refusal) = Refusal::check_sizes(id, payload) {
             self.events.push(Event::Status { tag, status: SubmitStatus::Refused(refusal) });
@@ -217,9 +223,10 @@ impl CallTable {
         self.open_records.push(transaction);
         self.open_calls.push(Call {
             tag,
-            id_offset: (self.open_records.get_byte_count() - id.len() - payload.len()) as u32,
+            id_offset: (self.open_records.get_byte_count() - id.len() - payload.len()) as u16,
             id_bytes: id.len() as u8,
             payload_bytes: payload.len() as u16,
+            lane_index,
             checksum: RecordChecksum::from_transaction(transaction),
             phase: Phase::Waiting,
             attempt_number: 0,
@@ -264,6 +271,7 @@ impl CallTable {
             // The remaining queue entries belong to finished calls; no timer has removed them.
             self.backoff_queue.clear();
             self.stalled_queue.clear();
+            (self.lane_queues, self.lane_queued_bytes) = Default::default();
         }
         // The copy has the exact size, and `open_calls` keeps its capacity for the next segment.
         let mut calls = Vec::with_capacity(self.open_calls.len());

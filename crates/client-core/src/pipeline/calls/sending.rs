@@ -1,5 +1,7 @@
 //! Starts the attempts of queued calls, oldest first, and builds their frames.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::mem;
 
 use lanecast_protocol::{BatchBuilder, Refusal, Request, SubmitChecksum, Timestamp, Transaction};
@@ -10,8 +12,8 @@ use crate::pipeline::credit::CreditBalance;
 type Sender<'a> = &'a mut dyn FnMut(GatewayIndex, Request);
 
 impl CallTable {
-    /// Returns the size of the segments that have a call that was never sent, and of the open
-    /// calls. It is `u64::MAX` while a resend is queued.
+    /// Returns the size of the segments that have a call that was never sent, of the calls that wait for their lanes, and
+    /// of the open calls. It is `u64::MAX` while a resend is queued.
     pub fn get_backlog_bytes(&self) -> u64 {
         // The queue can still name calls that have finished.
         if self.resend_queue.len() + self.stalled_queue.len() > 0 && !self.segments.is_empty() {
@@ -19,15 +21,18 @@ impl CallTable {
         }
         let first_unsent = self.segments.get(self.count_sent_segments());
         let first_byte = first_unsent.map_or(self.sealed_bytes, |segment| segment.first_byte);
-        self.sealed_bytes - first_byte + self.open_records.get_byte_count() as u64
+        let lane_bytes = if self.segments.is_empty() { 0 } else { self.lane_queued_bytes };
+        lane_bytes + self.sealed_bytes - first_byte + self.open_records.get_byte_count() as u64
     }
 
     /// Resends queued calls until the credit is exhausted. A call whose `avoided_gateway` is
-    /// `active` goes to `standby`.
+    /// `active` goes to `standby`. One whose attempts were all refused is left to its deadline if that is up to
+    /// `late_deadline`, since an attempt in flight would turn the refusal into `unknown`.
     pub fn resend_calls(
         &mut self,
         (active, standby): (GatewayIndex, Option<GatewayIndex>),
         credits: &mut [CreditBalance],
+        late_deadline: Timestamp,
         send: Sender<'_>,
     ) {
         // Such a gateway forwards nothing, and may hold an attempt for 500 ms before it refuses it.
@@ -42,10 +47,14 @@ impl CallTable {
         }
         let (mut sequences, mut diverted) = (Vec::new(), Vec::new());
         while let Some(&sequence) = self.resend_queue.front() {
-            if let Some((segment_index, call_index)) = self.find_call(sequence) {
+            let is_in_time = |&(segment_index, call_index): &(usize, usize)| {
+                let Segment { deadline, calls, .. } = &self.segments[segment_index];
+                calls[call_index].unrefused_attempts != 0 || *deadline > Some(late_deadline)
+            };
+            if let Some((segment_index, call_index)) = self.find_call(sequence).filter(is_in_time) {
                 let call = &self.segments[segment_index].calls[call_index];
                 let mut try_spend = |gateway: GatewayIndex| {
-                    credits[gateway.to_index()].try_spend(call.get_record_bytes())
+                    credits[gateway.to_index()].try_spend(call.lane_index, call.get_record_bytes())
                 };
                 if is_stalled && call.latest_refusal.is_some() {
                     self.stalled_queue.push_back(sequence);
@@ -55,6 +64,8 @@ impl CallTable {
                     diverted.push(sequence);
                 } else if try_spend(active) {
                     sequences.push(sequence);
+                } else if credits[active.to_index()].get_available_bytes() > 0 {
+                    self.queue_for_lane(sequence, segment_index, call_index, true);
                 } else {
                     break;
                 }
@@ -73,24 +84,35 @@ impl CallTable {
         send: Sender<'_>,
     ) -> u64 {
         let initial_bytes = credit.get_sent_bytes();
+        let mut copied_sequences = Vec::new();
         while credit.get_available_bytes() > 0
             && let Some(segment_index) = self.find_unsent_segment()
         {
-            let segment = &mut self.segments[segment_index];
-            let start = self.unsent_sequence.max(segment.first_sequence);
-            let calls = segment.calls[(start - segment.first_sequence) as usize..].iter();
+            let segment = &self.segments[segment_index];
+            let (first_sequence, call_count) = (segment.first_sequence, segment.calls.len());
+            let start = self.unsent_sequence.max(first_sequence);
+            let calls = segment.calls[(start - first_sequence) as usize..].iter();
             let length = calls
                 .take_while(|call| {
-                    call.phase == Phase::Finished || credit.try_spend(call.get_record_bytes())
+                    call.phase == Phase::Finished
+                        || !self.lane_queues.contains_key(&call.lane_index)
+                            && credit.try_spend(call.lane_index, call.get_record_bytes())
                 })
                 .count();
             self.unsent_sequence = start + length as u64;
             let sequences = start..self.unsent_sequence;
             // The segment's batch also holds its cancelled calls.
-            if length.min(segment.unfinished_count) < segment.calls.len() {
-                self.send_copies(sequences, gateway, send);
+            if length.min(segment.unfinished_count) < call_count {
+                copied_sequences.extend(sequences);
+                let call_index = (self.unsent_sequence - first_sequence) as usize;
+                if call_index < call_count && credit.get_available_bytes() > 0 {
+                    self.queue_for_lane(self.unsent_sequence, segment_index, call_index, false);
+                    self.unsent_sequence += 1;
+                }
                 continue;
             }
+            self.send_copies(copied_sequences.drain(..), gateway, send);
+            let segment = &mut self.segments[segment_index];
             let mut checksum = SubmitChecksum::default();
             for (tag, call) in sequences.clone().zip(&mut segment.calls) {
                 call.start_attempt(gateway, &mut self.in_flight_counts);
@@ -99,7 +121,89 @@ impl CallTable {
             let (tags, batch) = (sequences.collect(), segment.batch.clone());
             send(gateway, Request::CheckedSubmit { tags, checksum, unix_ms: None, batch });
         }
+        self.send_copies(copied_sequences, gateway, send);
         credit.get_sent_bytes() - initial_bytes
+    }
+
+    /// Lets a call wait for the limit of its lane, so that later calls of other lanes pass it.
+    fn queue_for_lane(
+        &mut self,
+        sequence: u64,
+        segment_index: usize,
+        call_index: usize,
+        is_resend: bool,
+    ) {
+        let call = &self.segments[segment_index].calls[call_index];
+        let queue = self.lane_queues.entry(call.lane_index).or_default();
+        let index = match is_resend {
+            true => queue.partition_point(|&(other, _)| other < sequence),
+            false => queue.len(),
+        };
+        queue.insert(index, (sequence, call.get_record_bytes() as u32));
+        self.lane_queued_bytes += call.get_record_bytes();
+    }
+
+    /// Starts the attempts of the calls that have waited for their lanes, as far as `credit` covers them. The oldest goes
+    /// first, so that no lane takes the whole credit of the session.
+    pub fn send_lane_calls(
+        &mut self,
+        gateway: GatewayIndex,
+        credit: &mut CreditBalance,
+        send: Sender<'_>,
+    ) {
+        let heads = self.lane_queues.iter().map(|(&index, queue)| Reverse((queue[0], index)));
+        let (mut heads, mut sequences) = (BinaryHeap::from_iter(heads), Vec::new());
+        while let Some(Reverse(((sequence, record_bytes), lane_index))) = heads.pop() {
+            if self.find_call(sequence).is_none()
+                || credit.try_spend(lane_index, record_bytes.into())
+            {
+                sequences.push(sequence);
+                heads
+                    .extend(self.pop_lane_call(lane_index).map(|next| Reverse((next, lane_index))));
+            }
+        }
+        self.send_copies(sequences, gateway, send);
+    }
+
+    /// Removes the first call from the queue of a lane, and returns the next.
+    fn pop_lane_call(&mut self, lane_index: u16) -> Option<(u64, u32)> {
+        let queue = self.lane_queues.get_mut(&lane_index)?;
+        self.lane_queued_bytes -= u64::from(queue.pop_front()?.1);
+        let next = queue.front().copied();
+        if next.is_none() {
+            self.lane_queues.remove(&lane_index);
+        }
+        next
+    }
+
+    /// Ends as `busy` the calls that wait for their lanes, were certainly not recorded, and have a deadline up to
+    /// `deadline_max`.
+    pub fn refuse_lane_calls(&mut self, deadline_max: Timestamp) {
+        let is_late = |segment: &Segment| segment.deadline.is_some_and(|time| time <= deadline_max);
+        let late_count =
+            if self.lane_queues.is_empty() { 0 } else { self.segments.partition_point(is_late) };
+        let Some(last_index) = late_count.checked_sub(1) else { return };
+        let end_sequence = self.segments[last_index].get_end_sequence();
+        for (lane_index, mut queue) in mem::take(&mut self.lane_queues) {
+            let mut kept = Vec::new();
+            while let Some(queued) = queue.pop_front_if(|queued| queued.0 < end_sequence) {
+                if let Some((segment_index, call_index)) = self.find_call(queued.0) {
+                    let call = &self.segments[segment_index].calls[call_index];
+                    if call.is_acknowledged || call.unrefused_attempts != 0 {
+                        kept.push(queued);
+                        continue;
+                    }
+                    self.finish_call(
+                        segment_index,
+                        call_index,
+                        call.build_final_event(Refusal::Busy),
+                    );
+                }
+                self.lane_queued_bytes -= u64::from(queued.1);
+            }
+            kept.into_iter().rev().for_each(|queued| queue.push_front(queued));
+            self.lane_queues.extend((!queue.is_empty()).then_some((lane_index, queue)));
+        }
     }
 
     /// Ends with `refusal` the calls that were never sent and have a deadline up to `deadline_max`.
@@ -150,8 +254,8 @@ impl CallTable {
             call.start_attempt(gateway, &mut self.in_flight_counts);
 
             let client_id = batch.iter().next().expect("a segment has a call").client_id;
-            let (id, rest) =
-                batch.as_bytes()[call.id_offset as usize..].split_at(usize::from(call.id_bytes));
+            let (id, rest) = batch.as_bytes()[usize::from(call.id_offset)..]
+                .split_at(usize::from(call.id_bytes));
             let payload = &rest[..usize::from(call.payload_bytes)];
             let transaction = Transaction { client_id, id, payload };
             if is_frame_full(&records, transaction) {

@@ -81,7 +81,7 @@ impl GatewaySession {
             return None;
         }
         // Both are advice: a gateway that reports itself as slow still answers every call.
-        if let Response::Credit(_) | Response::Draining(_) = response {
+        if let Response::Credit(_) | Response::LaneLimits(_) | Response::Draining(_) = response {
             return Some(Vec::new());
         }
         let Response::Answers { statuses, results } = response else { panic!("{response:?}") };

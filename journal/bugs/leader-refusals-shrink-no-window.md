@@ -1,4 +1,4 @@
-# Open: a leader's `busy` shrinks no window
+# A leader's `busy` shrank no window
 
 ## Symptom
 
@@ -16,15 +16,16 @@ The counters of all 36 gateways, in millions of attempts. The windows were not l
 | The same; 35 to 65 | 63.7 | 42.7 | 20.8 | 0.8 | 39; 540 |
 
 A gateway refuses for its windows only after 500 ms, so **leaders gave most of the refusals**: about nine tenths in the second and fourth rows, and two thirds in the third. In the second and fourth, a third of all forwarded attempts were refused.
-No counter says which limit of a leader that was: its [append window](egress-budget.md), its pending batches or its headers.
+No counter says which limit of a leader that was: its [append window](../egress-budget.md), its pending batches or its headers.
 
 ## Inferred
 
-A refusal frees its share of the window at once, and a few full leaders do not move the [median queue delay](measured-queues.md). So the gateway keeps forwarding to them, and the clients resend what is refused. Those bytes cross the link
+A refusal frees its share of the window at once, and a few full leaders do not move the [median queue delay](../measured-queues.md). So the gateway keeps forwarding to them, and the clients resend what is refused. Those bytes cross the link
 of the machine that is already too slow. Whether they caused the low rate or only followed it is not known: 0.3.0 also failed on these machines.
 
 In the third row the mean path was at the bound of 0.54 s, so the total window probably limited the rate too.
 
-## Proposed, not built
+## Fix
 
-After a leader's `busy`, the gateway limits its unanswered bytes for that leader to what it last admitted, and refuses the rest itself. A test needs a minority of leaders with saturated links, and a bound on the forwarded attempts per ordered one.
+A gateway forwards only within [its leader's credit](../leader-credit.md), so leaders no longer refuse for their queues. `credit::restart_at_three_times_the_capacity_keeps_the_throughput` bounds the forwarded bytes per acknowledged one at 1.1.
+It has not been measured on those machines.
