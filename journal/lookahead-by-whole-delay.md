@@ -46,6 +46,23 @@ The leader keeps one estimate per voter, and [combines them by distance](../docs
 
 Simulated, with two members of a lane on disks of 20, 60 and 100 ms, the p99 of the lanes without them is at most 8, 2 and 13 ms above the healthy one (`constant_delay_of_two_members_delays_only_their_lanes`).
 
+### A lower limit for bursts: not kept
+
+On 96 machines, two runs of this rule, with the other changes of the period, had an `ordering` p99 of 226 to 270 ms, and the run of `7601c1c2` between them 192 to 196, at equal ages of the summaries. One of 216 sampled lookaheads exceeded 100 ms.
+A leader's own late input inflates every voter's wait, and its postings pay for that. The replay shows such a cost, once it uses the leader's commit times, each limited to 60 ms above what the roots saw:
+
+| Limit of a delay that has not lasted for 32 rounds | East | Central | West |
+|---|---|---|---|
+| The old rule | 76; 198 | 67; 184 | 88; 196 |
+| **None** | 70; 233 | 62; 166 | 85; 178 |
+| 100 ms | 71; 179 | 62; 158 | 86; 172 |
+| 60 ms | 73; 190 | 64; 176 | 87; 188 |
+| 32 ms | 76; 211 | 67; 199 | 89; 208 |
+| 100 ms above the lasting delay | 70; 225 | 62; 160 | 85; 173 |
+
+The limit of 100 ms was built. Its gain is mostly one lane of this one trace, and it left 44 ms of the delay of two 100 ms disks to all other lanes. The variant of the last row still left 25, and gains little.
+It is the first thing to compare on a fleet if the p99 at peak matters more than that isolation.
+
 ## What failed
 
 | Attempt | Result | Change |

@@ -178,6 +178,8 @@ mod tests {
     fn recurring_pauses_cause_a_lookahead_until_they_end() {
         let durations_ms = run_rounds(|_| 5, |round| round < 700 && round % 10 < 4);
         assert_eq!([durations_ms[690], durations_ms[999]], [32, 0]);
+        let durations_ms = run_rounds(|_| 5, |round| round < 700 && round % 30 < 20);
+        assert_eq!([durations_ms.iter().max(), durations_ms.last()], [Some(&160), Some(&0)]);
     }
 
     #[test]
