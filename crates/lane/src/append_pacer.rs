@@ -15,7 +15,7 @@ use crate::consensus::Member;
 const LIMIT_LEASE: Duration = Duration::from_secs(3);
 /// A required follower is replaced only by one that is this many entries ahead of it.
 const REQUIRED_LEAD_COUNT: u64 = 6;
-/// A required follower that has synced nothing for this long counts for no majority.
+/// A required follower that has synced nothing for this long, beyond the lateness of its connections, counts for no majority.
 const STALL_TIMEOUT: Duration = Duration::from_millis(300);
 /// A follower's unused allowance is kept for this long.
 const BURST_DURATION: Duration = Duration::from_millis(20);
@@ -24,7 +24,8 @@ const BURST_DURATION: Duration = Duration::from_millis(20);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Timeliness {
     OnTime,
-    Late,
+    /// With the lateness of the connections to and from it.
+    Late(Duration),
     Silent,
 }
 
@@ -119,7 +120,11 @@ impl AppendPacer {
                 let is_complete =
                     is_majority(log.get_weighted_voters(), |other| quorum.contains(&other));
                 let follower = followers.get(&voter.node);
-                if follower.is_none_or(|follower| now < follower.advanced_at + STALL_TIMEOUT) {
+                let timeout = match get_timeliness(voter.node) {
+                    Timeliness::Late(lateness) => STALL_TIMEOUT + lateness,
+                    Timeliness::OnTime | Timeliness::Silent => STALL_TIMEOUT,
+                };
+                if follower.is_none_or(|follower| now < follower.advanced_at + timeout) {
                     quorum.push(voter);
                 }
                 let demand =

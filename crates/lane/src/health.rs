@@ -3,7 +3,7 @@
 //! A node is late while any of its work waits longer than the threshold, which rises with the
 //! lateness of the other nodes. It becomes degraded once that has cost about as much as a change of
 //! leader would, while it is late again and again, by losing a lane, or while it is disconnected. It is healthy
-//! again after a hold-off, which grows with each recurrence and which lateness extends. A pause of the
+//! again after a hold-off, which grows with each recurrence and which lateness and input limits extend. A pause of the
 //! process counts like any other lateness. No limit depends on how many peers are degraded.
 
 use std::time::Duration;
@@ -82,7 +82,7 @@ impl Health {
         now: Timestamp,
         samples: &[(Duration, DegradationCause)],
         was_deposed: bool,
-        is_disconnected: bool,
+        is_impaired: bool,
         peers: &PeerMonitor,
     ) -> bool {
         let elapsed = now.duration_since(std::mem::replace(&mut self.updated_at, now));
@@ -111,11 +111,11 @@ impl Health {
         let increment = (excess * elapsed.as_secs_f64() / scale_s).min(0.25);
         self.excess_sum = (self.excess_sum + increment).clamp(0.0, 1.0);
         let is_late = self.excess_sum == 1.0 || self.is_often_late();
-        if !self.is_degraded() && (was_deposed || is_disconnected || is_late) {
+        if !self.is_degraded() && (was_deposed || is_impaired || is_late) {
             self.start_degradation(now, peers);
         }
         if let Some((_, started_at)) = self.degradation {
-            if is_disconnected || lateness > peers.get_lateness_threshold(true) {
+            if is_impaired || lateness > peers.get_lateness_threshold(true) {
                 self.healthy_since = self.healthy_since + HOLD_OFF_EXTENSION;
             }
             self.healthy_since = self.healthy_since.clamp(now, now + self.hold_off);

@@ -5,7 +5,7 @@
 //! [`crate::append_pacer`] and `journal/append-limits.md`.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lanecast_protocol::{AppendDemand, LaneId, NodeId, Timestamp};
@@ -36,7 +36,7 @@ const PEAK_DECAY_TIME: Duration = Duration::from_secs(4);
 const CAPACITY_BYTES_PER_S_MIN: f64 = 16_384.0;
 /// A node that can receive two lanes copies this many entries of one in under 1.5 s, with the default rounds.
 const SHORT_BACKLOG_COUNT: u64 = 350;
-/// A queue that outlasts itself twice and this time is a longer path: without a required lane, and with one.
+/// A queue that outlasts itself twice and this time is a longer path; the second applies if a required lane shares it.
 const PATH_CHANGE_TIME: Duration = Duration::from_secs(1);
 const REQUIRED_PATH_CHANGE_TIME: Duration = Duration::from_secs(10);
 
@@ -125,12 +125,17 @@ pub struct InputController {
 }
 
 /// Returns whether some lane's appends queue, and its leader is not the cause: it is on time, or the appends of
-/// most lanes queue.
+/// most leaders queue.
 fn is_starved(queues: &[LaneQueue], is_degraded: bool) -> bool {
     let queue_max = if is_degraded { DEGRADED_QUEUE_MAX } else { QUEUE_MAX };
     queues.iter().any(|&LaneQueue { leader, duration, .. }| {
-        let queued_count = queues.iter().filter(|other| 4 * other.duration > duration).count();
-        duration > queue_max && (2 * leader.lateness < duration || 2 * queued_count > queues.len())
+        let count_leaders = |duration_min: Duration| {
+            let queues = queues.iter().filter(|other| other.duration >= duration_min);
+            BTreeSet::from_iter(queues.map(|other| other.leader.node)).len()
+        };
+        duration > queue_max
+            && (2 * leader.lateness < duration
+                || 2 * count_leaders(duration / 4) > count_leaders(Duration::ZERO))
     })
 }
 
@@ -191,7 +196,7 @@ impl InputController {
         if queues.iter().any(|queue| !queue.leader.is_starved) {
             queues.retain(|queue| !queue.leader.is_starved);
         }
-        if !self.is_limiting() && !is_starved(&queues, is_degraded) {
+        if !self.is_limiting() && (followed.len() < 2 || !is_starved(&queues, is_degraded)) {
             return (now < self.release_end).then(BTreeMap::new);
         }
         let excess = self.measure_excess(now, &queues);
@@ -253,8 +258,11 @@ impl InputController {
 
     /// Returns by how much the worst queue exceeds its target.
     fn measure_excess(&mut self, now: Timestamp, queues: &[LaneQueue]) -> Duration {
-        let has_required_lane =
-            queues.iter().any(|queue| queue.demand == Some(AppendDemand::Required));
+        let required_queue = (queues.iter())
+            .filter(|queue| queue.demand == Some(AppendDemand::Required))
+            .filter_map(|queue| Some(self.connections.get(&queue.leader.node)?.get_queue()))
+            .max()
+            .unwrap_or_default();
         let mut excesses = BTreeMap::<NodeId, (Duration, Duration)>::new();
         for LaneQueue { leader, demand, duration } in queues {
             let target = if demand.is_some() { DEMAND_QUEUE_TARGET } else { QUEUE_TARGET };
@@ -266,7 +274,7 @@ impl InputController {
             connection.queued_since =
                 (!excess.is_zero()).then(|| connection.queued_since.unwrap_or(now));
             // A required lane has no limit, so its own queue may last. Only small messages tell the difference.
-            let (change_time, path_delay_max) = match has_required_lane {
+            let (change_time, path_delay_max) = match 2 * required_queue > connection.get_queue() {
                 true => (REQUIRED_PATH_CHANGE_TIME, path_rise),
                 false => (PATH_CHANGE_TIME, Duration::MAX),
             };

@@ -40,7 +40,9 @@ impl LaneHost {
     ) {
         self.lanes.iter_mut().for_each(|lane| lane.pace_followers(now, &self.context));
         if self.input.is_update_due(now) {
-            let demands = self.lanes.iter().flat_map(|lane| {
+            let lanes =
+                self.lanes.iter().filter(|lane| !lane.is_late_at_healthy_peer(&self.context));
+            let demands = lanes.flat_map(|lane| {
                 let id = lane.get_member().get_lane();
                 lane.pacer.iter_demands().map(move |(node, demand)| (node, Some((id, demand))))
             });

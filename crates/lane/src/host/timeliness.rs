@@ -107,7 +107,10 @@ impl LaneHost {
         let was_deposed = deposed_lanes.fold(false, |was_any, was_deposed| was_any | was_deposed);
         let HostContext { health, links, peers, .. } = &mut self.context;
         health.stutter.record_tick(now, tick_lateness, peers);
-        health.record_tick(now, &samples, was_deposed, links.is_disconnected(), peers)
+        // Its limits keep a starved node on time, so they extend its hold-off.
+        let is_impaired =
+            links.is_disconnected() || health.is_degraded() && self.input.is_limiting();
+        health.record_tick(now, &samples, was_deposed, is_impaired, peers)
     }
 
     /// A node that may not vote yet reports nothing, so that its peers treat it as absent.

@@ -6,7 +6,7 @@ use lanecast_protocol::{LogIndex, Round, Timestamp};
 use super::Lane;
 use crate::append_pacer::Timeliness;
 use crate::host_context::HostContext;
-use crate::peer_monitor::Suspicion;
+use crate::peer_monitor::{Suspicion, convert_to_us};
 
 impl Lane {
     /// Call it once per tick, before the round's entry is sent.
@@ -17,11 +17,24 @@ impl Lane {
             if node != own_node && context.peers.find_suspicion(node) == Some(Suspicion::Silent) {
                 Timeliness::Silent
             } else if excess > Some(context.peers.get_timeout_min()) {
-                Timeliness::Late
+                Timeliness::Late(context.peers.get_round_trip_lateness(node))
             } else {
                 Timeliness::OnTime
             }
         });
+    }
+
+    /// Returns whether this node's messages reach a healthy member late. Its own egress then delays the commits, and a
+    /// demand would only pause the followers' other lanes.
+    pub fn is_late_at_healthy_peer(&self, context: &HostContext) -> bool {
+        let lateness_us_max = convert_to_us(3 * context.peers.get_timeout_min());
+        let mut reports =
+            self.member.iter_peers().filter_map(|node| context.peers.find_live_report(node));
+        reports.any(|report| {
+            !report.is_degraded
+                && !report.is_catching_up
+                && report.receiver_lateness_us > lateness_us_max
+        })
     }
 
     /// Returns the number of committed entries that this follower lacks, or zero if they are only live traffic.
