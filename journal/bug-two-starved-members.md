@@ -1,6 +1,9 @@
 # Two starved members of one lane limit the cluster
 
-**Open.** No test reproduces it. `measure_jitter --cost-factor 1.3` has collapses that look alike, but they were not traced to this cause. Everything here is from the logs and 5 s samples of two runs; inferences are marked.
+**Partly open.** The cause was that each starved member shared its capacity equally among its lanes and its readers. [Limits and a new placement](append-limits.md) fix that while a member can carry the lanes that need it; that entry has
+their cost and the cases that remain. The test is `two_starved_followers_serve_their_common_lane_first_and_catch_up_afterwards`.
+
+The rest is from the logs and 5 s samples of two runs; inferences are marked.
 
 ## The runs
 
@@ -40,4 +43,3 @@ Inference: the lateness was in the followers' inputs, and two such reports degra
 
 1. Let a degraded leader that has not been deposed transfer a lane only to a member whose mean lateness is not much above its own. That would probably have prevented the stall.
 2. Move a member that cannot keep up to another machine. Today an operator must [move it](../docs/operations.md#moving-lane-members); `peer_transit` names it. That should happen while it is the only one in its lanes.
-3. Send a lagging follower only the lanes in which a majority needs it. In a group of three with two starved members, each would then receive half.

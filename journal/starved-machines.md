@@ -48,7 +48,7 @@ Commit `f9b79dea` has the switches, except those of the last table.
 | Option | p99 | Without seed 2 | Verdict |
 |---|--:|--:|---|
 | The old rules | 296 | 193 | |
-| Triples: three members stay within one node per region | 228 | 185 | Kept. All further rows have it. |
+| Triples: three members stay within one node per region | 228 | 185 | Kept, until [distinct pairs](append-limits.md#the-placement). All further rows have it. |
 | The near follower as first successor | 252 | 202 | No gain |
 | Transfer at twice the fleet's lateness instead of six times, also in a slow fleet | 223 | 175 | Within the noise |
 | That, with half the threshold and a tenth of the time for which the fleet's lateness is remembered | 218 | 177 | The same |

@@ -120,23 +120,37 @@ fn two_starved_followers_of_the_same_three_lanes_divide_them() {
     assert_low_latency(&mut run);
 }
 
-#[test]
-fn starved_follower_catches_up_first_in_the_lane_that_has_lost_a_member() {
+/// Lets a follower receive two lanes for `duration`, and then crashes the other follower of the lane in which it
+/// lacks most. Returns the longest gap, and the time that this backlog took to append.
+fn measure_gap_beside_backlog(duration: Duration) -> (Duration, Duration) {
     let mut run = start_run(false);
     let starved = get_members(&run.cluster)[2];
     limit_ingress(&mut run.cluster, &[starved], 2.0);
-    run.run_for(3 * SECOND);
+    run.run_for(duration);
     let (backlog_count, lane) = list_backlogs(&run.cluster, starved)[0];
     let backlog_time = run.cluster.get_config().get_round_duration() * backlog_count as u32;
-    assert!(backlog_time > SECOND / 2, "backlog_time={backlog_time:?}");
     let leader = run.cluster.get_leader(lane);
     let mut members = run.cluster.list_members(lane).into_iter();
     run.cluster.crash_node(members.find(|node| ![starved, leader].contains(node)).unwrap());
     let window = run.run_for(4 * SECOND);
-    let gap = run.measure_gap(window);
+    (run.measure_gap(window), backlog_time)
+}
+
+#[test]
+fn starved_follower_catches_up_first_in_the_lane_that_has_lost_a_member() {
+    let (gap, backlog_time) = measure_gap_beside_backlog(3 * SECOND);
     println!("gap={gap:?} backlog_time={backlog_time:?}");
+    assert!(backlog_time > SECOND / 2, "backlog_time={backlog_time:?}");
     // A third of the tunnel would need 1.5 times `backlog_time`, and all of it needs half.
     assert!(gap < backlog_time / 2 + SECOND / 2, "gap={gap:?} backlog_time={backlog_time:?}");
+}
+
+/// An open bug; see `journal/append-limits.md`.
+#[test]
+#[should_panic(expected = "the order waited for the backlog")]
+fn crash_beside_a_member_that_has_long_been_starved_delays_no_delivery() {
+    let (gap, _) = measure_gap_beside_backlog(14 * SECOND);
+    assert!(gap < DELIVERY_TIME_MAX, "the order waited for the backlog: gap={gap:?}");
 }
 
 /// The stalled follower still reports, and stays the more advanced one.
@@ -206,4 +220,22 @@ fn overload_of_all_machines_leaves_no_follower_behind() {
     let backlogs = Vec::from_iter(nodes.iter().map(|&node| list_backlogs(&run.cluster, node)[0].0));
     println!("backlogs={backlogs:?}");
     assert!(backlogs.iter().all(|&count| count < 125), "backlogs={backlogs:?}");
+}
+
+/// The limits keep its queue short, which must not pass for a recovery.
+#[test]
+fn starved_follower_stays_degraded_while_it_limits_its_input() {
+    let mut run = start_run(false);
+    let starved = get_members(&run.cluster)[2];
+    let cpu_bytes_per_s = Some((2.5 * LANE_BYTES_PER_S) as u64);
+    run.cluster.set_node_limits(starved, NodeLimits { cpu_bytes_per_s, ..NodeLimits::default() });
+    run.run_for(2 * SECOND);
+    let flags = record_messages(&mut run.cluster, move |envelope| match &envelope.message {
+        NodeMessage::Lane(LaneMessage::Health(report)) if envelope.source.node == starved => {
+            Some(report.is_degraded && report.is_catching_up)
+        }
+        _ => None,
+    });
+    run.run_for(8 * SECOND);
+    assert_eq!(flags.borrow().iter().min(), Some(&true));
 }
