@@ -5,11 +5,15 @@ use lanecast_protocol::*;
 use crate::cluster::{Cluster, Counter, FIRST_REPLICA_ID, ROUND_MS};
 use crate::sessions::assert_complete_tail;
 use crate::shared_history::{find_end, wait_until_current};
+use crate::stalled_tails::report_position;
 
 const ALL_LANES: TailShard = TailShard { index: 0, count: 1 };
 
 fn start_shard_replica(shard: TailShard) -> Cluster {
-    let mut cluster = Cluster::new(4, 0);
+    assign_shard(Cluster::new(4, 0), shard)
+}
+
+fn assign_shard(mut cluster: Cluster, shard: TailShard) -> Cluster {
     cluster.update_config(|config| {
         let node = &mut config.nodes[usize::from(FIRST_REPLICA_ID)];
         (node.apply_only, node.tail_shard) = (true, Some(shard));
@@ -113,6 +117,25 @@ fn tails_that_wait_for_their_turn_do_not_end() {
         cluster.advance_time(1);
     }
     assert!(sessions.iter().all(|&session| !has_ended(&cluster, session)));
+}
+
+/// Its peers confirm its results, and are then silent.
+#[test]
+fn stalled_replica_does_not_present_the_order_as_idle() {
+    let mut cluster =
+        assign_shard(Cluster::with_peers(4, 0, 3, Counter::new("counter")), ALL_LANES);
+    cluster.run_rounds(10);
+    cluster.wait_until_applied(1000);
+    report_position(&mut cluster, NodeId(FIRST_REPLICA_ID + 1), 0);
+    for (id, stall_ms, is_stalled) in [(1, 0, false), (2, 2000, true)] {
+        cluster.advance_time(stall_ms);
+        let head = cluster.get_head();
+        let session = start_shard_tail(&mut cluster, id, ALL_LANES, head);
+        cluster.advance_time(500);
+        let frame = cluster.take_responses(session).pop().unwrap();
+        let is_waiting = matches!(frame, Response::TailWaiting { has_progress: false });
+        assert_eq!(is_waiting, is_stalled, "{frame:?}");
+    }
 }
 
 #[test]

@@ -22,7 +22,7 @@ fn start_replica(regions: &[&str]) -> Cluster {
 }
 
 /// Delivers the hashes of the peer `node`, which is `lead` positions ahead. Without a lead, they release the results.
-fn report_position(cluster: &mut Cluster, node: NodeId, lead: u64) {
+pub fn report_position(cluster: &mut Cluster, node: NodeId, lead: u64) {
     let (position, status) =
         (Position(cluster.get_head().0 + lead), cluster.replica.build_status());
     let hashes =
@@ -59,7 +59,7 @@ fn is_order_idle(cluster: &mut Cluster, peers: &[u16], lead: u64) -> bool {
 }
 
 #[test]
-fn stalled_replica_does_not_present_the_order_as_idle() {
+fn stalled_full_replica_does_not_present_the_order_as_idle() {
     let mut cluster = start_replica(&["east", "central", "west"]);
     assert!(is_order_idle(&mut cluster, &[], 0));
     cluster.advance_time(1000);
