@@ -1,6 +1,6 @@
 # Leaders change without end on a starved fleet of five members
 
-**Open for five members.** Its first cause is fixed, and [a model](starved-machines.md#the-churn) reproduces the whole, which no test does. Everything here is from the logs and samples of one run; inferences are marked.
+**Open for five members.** Its first cause is fixed, [the rules have since changed](stable-leaders.md) without a new run, and [a model](starved-machines.md#the-churn) reproduces the whole, which no test does. Everything here is from the logs and samples of one run; inferences are marked.
 
 ## The run
 

@@ -242,6 +242,24 @@ mod tests {
         })
     }
 
+    /// Returns whether 3 s of ticks degrade a node, if each `period_count`th is 35 ms late for `cause`.
+    fn is_degraded_by_peaks(period_count: u64, cause: DegradationCause) -> bool {
+        let peers = PeerMonitor::new(&ClusterConfig::default(), Timestamp(0));
+        let mut health = Health::new(Timestamp(0));
+        for tick in 1..=375 {
+            let lateness = Duration::from_millis(if tick % period_count == 0 { 35 } else { 0 });
+            health.record_tick(Timestamp(tick * 8000), &[(lateness, cause)], false, false, &peers);
+        }
+        health.is_degraded()
+    }
+
+    #[test]
+    fn brief_lateness_degrades_only_if_it_recurs_often_and_is_not_the_disks() {
+        assert!(is_degraded_by_peaks(30, DegradationCause::Cpu));
+        assert!(!is_degraded_by_peaks(90, DegradationCause::Cpu));
+        assert!(!is_degraded_by_peaks(30, DegradationCause::Disk));
+    }
+
     #[test]
     fn second_degradation_triples_the_hold_off() {
         assert_eq!(find_hold_off_end(None, 0), Some(13));

@@ -17,6 +17,29 @@ fn start_fleet(lane_node_count: usize, seed: u64) -> Cluster {
     MeasuredRun::start(topology, 2000, seed).cluster
 }
 
+/// Each node shares all its lanes with the same two others, as in clusters that earlier releases created.
+fn start_grouped_fleet(memo_bytes_max: usize, seed: u64) -> Cluster {
+    let topology = Topology {
+        lane_count: 12,
+        lane_node_count: 12,
+        aggregator_count: 3,
+        has_node_groups: true,
+        ..Topology::default()
+    };
+    MeasuredRun::start(topology, memo_bytes_max, seed).cluster
+}
+
+/// Gives both directions of a node a queue that all its connections share.
+fn build_tunnel_limits(byte_time: Duration) -> NodeLimits {
+    let tunnel = Some(Tunnel {
+        packet_time: Duration::from_micros(10),
+        byte_time,
+        steal_ratio: 0.3,
+        mean_stop_time: Duration::from_millis(5),
+    });
+    NodeLimits { ingress_tunnel: tunnel, egress_tunnel: tunnel, ..NodeLimits::default() }
+}
+
 fn count_degradations(cluster: &Cluster, node: NodeId) -> u64 {
     let status = cluster.find_member_status(node, LANE).expect("the node is a member");
     status.measurements.node_health.degradation_count
@@ -80,7 +103,7 @@ fn followers_and_observers_whose_input_stalls_depose_no_leader() {
 #[test]
 fn lane_settles_on_its_only_member_without_a_late_input() {
     for healthy_index in 0..3 {
-        let mut cluster = start_fleet(12, 1);
+        let mut cluster = start_grouped_fleet(2000, 1);
         let mut members = Vec::from(get_members(&cluster));
         let healthy_node = members.remove(healthy_index);
         for (node, delay_ms) in members.into_iter().zip([200, 130]) {
@@ -109,14 +132,7 @@ fn lane_passes_at_once_from_a_starved_successor_to_the_healthy_member() {
         Topology { lane_count: 9, lane_node_count: 9, aggregator_count: 3, ..Topology::default() };
     let mut cluster = MeasuredRun::start(topology, 8000, 2).cluster;
     let [leader, successor, follower] = get_members(&cluster);
-    let tunnel = Some(Tunnel {
-        packet_time: Duration::from_micros(10),
-        byte_time: Duration::from_nanos(490),
-        steal_ratio: 0.3,
-        mean_stop_time: Duration::from_millis(5),
-    });
-    let limits =
-        NodeLimits { ingress_tunnel: tunnel, egress_tunnel: tunnel, ..NodeLimits::default() };
+    let limits = build_tunnel_limits(Duration::from_nanos(490));
     [leader, successor].into_iter().for_each(|node| cluster.set_node_limits(node, limits));
     cluster.wait_until(Duration::from_millis(1200), "the healthy member leads", |cluster| {
         cluster.find_leader(LANE) == Some(follower)
@@ -124,6 +140,21 @@ fn lane_passes_at_once_from_a_starved_successor_to_the_healthy_member() {
     let term = get_term(&cluster, follower);
     cluster.run_for(5 * SECOND);
     assert_eq!(get_term(&cluster, follower), term);
+}
+
+/// An open bug; see `journal/stable-leaders.md`, "What remains".
+#[test]
+#[should_panic(expected = "the healthy member was degraded")]
+fn member_whose_two_leaders_send_slowly_at_once_is_not_degraded() {
+    for seed in 1..=20 {
+        let mut cluster = start_grouped_fleet(8000, seed);
+        let [leader, successor, follower] = get_members(&cluster);
+        for node in [leader, follower] {
+            cluster.set_node_limits(node, build_tunnel_limits(Duration::from_nanos(450)));
+        }
+        cluster.run_for(SECOND);
+        assert_eq!(count_degradations(&cluster, successor), 0, "the healthy member was degraded");
+    }
 }
 
 /// Its stops delay every round, but few outlast the failure timeout, and its mean lateness is low.
