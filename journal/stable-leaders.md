@@ -3,7 +3,7 @@
 ## Problem
 
 On 36 shared lane machines, leaders changed [670 times in 12 minutes](time-budget.md#the-12-minutes), 329 of them by re-election, with gaps of 3.6 s. The goal is at most 100 changes and no gap above 2 s, while lanes and banks
-still leave a machine that is clearly slower than the alternative. [The manual](../docs/failover.md#a-late-leader) has the rules. **The goal is narrowly missed in the harshest model, and nothing here was measured on separate machines.**
+still leave a machine that is clearly slower than the alternative. [The manual](../docs/failover.md#a-late-leader) has the rules. **The goal is narrowly missed in the harshest model.** The figures here are simulated.
 
 ## The model
 
@@ -42,7 +42,26 @@ One seed of 150 s, with the groups of three and the earlier lookahead. Milliseco
 **Fewer changes cost latency.** A failover does shorten a stall of several hundred milliseconds, and a lane that stays away adds its way to the median. The timeout rises only to 1.5 times the stalls that a fleet has,
 so on the measured machines its limit is not reached.
 
-LONG_RUNS
+## Results
+
+With the final placement and lookahead, before the leaders' credit. One seed, so the same hosts:
+
+| Rules | Changes in each minute | Longest gap, ms |
+|---|---|--:|
+| Old, ended after 5 minutes | 44, 56, 32, 32, 46 | Not measured |
+| New | 16, 12, 5, 11, 14, 9, 6, 8 | 460 |
+
+That is 120 changes in 12 minutes instead of 500, by extrapolation. A third followed stalls of over 300 ms, and only 6 of the 80 were returns, so **on such a fleet lanes mostly stay where they went**.
+The run had a p50 of 95, 92 and 114 ms, and a p99 of 490.
+
+A quarter of 24 lane nodes stop for up to 40 to 90 ms at a time, for half of the time; which ones changes every 19 s. Simulated with three seeds:
+
+| Rules | The median second's p50 | Its p99 | Changes |
+|---|---|---|---|
+| Old | 79, 81, 78 | 144, 140, 142 | 30, 25, 23 |
+| New | 85, 92, 87 | 140, 132, 124 | 30, 26, 25 |
+
+The goal of 120 ms is missed. Phases settle either at 112 to 130 ms or at 140 to 160; that the latter have a lane with two stuttering members is an inference. Runs on processes had a busy machine and give no figure.
 
 ## What failed
 
@@ -61,5 +80,4 @@ LONG_RUNS
 - Where a node's two leaders both start to send slowly at once, it takes their lateness for its own, and lanes wander for seconds. That needs groups of three or five members.
   A time stamp beside each heartbeat would tell a sender's queue from the receiver's. `member_whose_two_leaders_send_slowly_at_once_is_not_degraded` is an expected failure.
 - With three starved members of five, the lanes settle within 2 s, but the p99 stayed at seconds for a run of 10 s. The cause was not established.
-- A lane with two stuttering members keeps the p99 at 140 to 155 ms, whoever leads.
 - Nothing limits the lanes that a node inherits. A dedicated gateway still judges itself by the ordering latency.

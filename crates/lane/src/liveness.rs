@@ -117,7 +117,10 @@ impl Liveness {
         let HostContext { peers, health, .. } = context;
         if self.false_vote_time.is_some_and(|time| peers.get_time() < time + FORGETTING_INTERVAL) {
             Confirmation::Member
-        } else if health.is_degraded() || health.get_lateness() > peers.get_timeout_min() {
+        } else if health.is_degraded()
+            || peers.is_own_node_catching_up()
+            || health.get_lateness() > peers.get_timeout_min()
+        {
             Confirmation::LocalObserver
         } else {
             Confirmation::OtherPeerHeard

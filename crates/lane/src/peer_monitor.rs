@@ -630,3 +630,33 @@ impl PeerMonitor {
         ((self.peers.len() + 1) / 3).max(1)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peer_that_dies_while_degraded_does_not_make_the_fleet_slow() {
+        let config = ClusterConfig::default();
+        let mut monitor = PeerMonitor::new(&config, Timestamp(0));
+        monitor.peers.extend([2, 3].map(|id| (NodeId(id), Peer::default())));
+        let report =
+            HealthReport { is_degraded: true, lateness_us: 500_000, ..HealthReport::default() };
+        monitor.record_report(NodeId(2), report, Duration::ZERO);
+        monitor.update_limits(&BTreeSet::new());
+        assert!(monitor.is_fleet_late());
+        assert!(!monitor.has_better_gateways(Duration::ZERO));
+        let tick_interval = Duration::from_millis(8);
+        for tick in 1..=1000 {
+            monitor.advance_clock(Timestamp(0) + tick * tick_interval, tick_interval);
+            monitor.update_limits(&BTreeSet::new());
+            if tick == 125 {
+                assert!(
+                    monitor.fleet_lateness.is_zero() && monitor.has_better_gateways(Duration::ZERO)
+                );
+            }
+        }
+        // The peak decays with `LATENESS_DECAY_TIME`.
+        assert!(!monitor.is_fleet_late());
+    }
+}
