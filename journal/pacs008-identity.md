@@ -27,10 +27,10 @@ A transfer with the same `TxId` and content in next month's message is a resend 
 One changed attribute among `MsgId`, date and `UETR` counts as a resend, since each has an ordinary cause: a regenerated file, a date set at each send, a stamping gateway.
 
 A transfer that 0.4.0 paid under its `UETR` left its `TxId` nowhere. The order is the same whichever `TxId` it had, so no reader can tell its resend without that `UETR` from an equal payment with another `TxId`.
-The command therefore holds back both, if their accounts, amount and memo are equal. It reads the debit accounts' statements up to the bank's first claim. Submitting the original file once more records the missing references,
+The command therefore holds back both, if their accounts, amount and memo are equal. It reads the debit accounts' statements, and skips each payment that its claim precedes. Submitting the original file once more records the missing references,
 which decides the case, and is an upgrade step.
 
-The memo has the date, so only transfers dated up to that first claim need the search. Comparing across dates would hold back every recurring payment and read a week of statements in each command; a resend that changes
+The memo has the date, so the search is limited to transfers dated up to a day after the bank's first claim. Comparing across dates would hold back every recurring payment and read a week of statements in each command; a resend that changes
 both its `UETR` and its date is therefore still paid. Another payment with the ID, amount and memo of an old one equals that file's repetition, which must get `ACSC`.
 
 ## Dated IDs
@@ -49,6 +49,8 @@ to the periods in use. Searching the last seven days alone, as first proposed, m
   It now claims its `TxId` together with its memo instead.
 - A cancelled ID whose reference is claimed later is refused by `lookup`. Ignoring that claim was tried and undone: a settled transfer can gain the reference, and would then read as `cancelled`.
   The submitter now [records that the claim leads to no payment](bugs/late-pacs008-hides-cancellation.md).
+- Every version claimed its references, also one that was then held back. Later versions followed that claim to an ID without a payment. The checks that can hold a version back
+  [now precede its claims](bugs/pending-resend-claims-references.md).
 
 ## Cost
 

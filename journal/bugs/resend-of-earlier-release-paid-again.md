@@ -6,4 +6,4 @@
 - **Fix:** on a cluster of an earlier release, the command [searches the statements](../pacs008-identity.md#what-cannot-be-known) for an equal payment, and answers `PDNG`.
   The first design skipped an earlier payment once it had a claim. The resend had then already claimed the `TxId`, and would have been paid at its second attempt; the claim's references are now compared.
 - **Test:** `a_resend_without_the_uetr_under_which_the_previous_release_paid_is_not_paid_again`. The same steps were run once with the binary of 0.4.0, before and after the nodes' upgrade.
-- **Cost:** one more lookup per command. Until a day after the bank's first claim, each 16,384 transfers read their debit accounts' statements from a day before their date; not timed on a long statement.
+- **Cost:** one more lookup per command. Until a day after the bank's first claim, each 16,384 transfers read their debit accounts' statements from a day before their date, which [takes seconds on a long statement](previous-client-after-first-claim.md).

@@ -8,7 +8,7 @@ use serde_json::{Map, Value};
 
 use crate::account_map::{is_iban, normalize_identifier};
 use crate::fields::Digest;
-use crate::transfer::{Payment, scope_id};
+use crate::transfer::{Payment, add_occurrence, compute_instruction_base, scope_id};
 use crate::{Message, Transfer};
 
 /// The kinds of reference, in the order in which they are claimed.
@@ -81,13 +81,18 @@ impl Claim {
         has_uetr.then_some(&self.paid_as)
     }
 
-    /// Returns whether `other`, which has the same memo, may be a version of this transfer with another `UETR` or none.
-    pub fn may_share_reference(&self, other: &Claim) -> bool {
-        match (&self.tx_id, &other.tx_id) {
-            (Some(tx_id), Some(other_tx_id)) => tx_id == other_tx_id,
-            (None, _) if self.find_uetr().is_none() => other.instruction.is_some(),
-            _ => self.instruction.is_some() && self.instruction == other.instruction,
-        }
+    pub fn has_only_instruction_id(&self) -> bool {
+        self.tx_id.is_none() && self.find_uetr().is_none()
+    }
+
+    /// Returns whether this transfer, which has `instruction_id` and no `TxId`, may share that reference with an
+    /// earlier version of `other`.
+    pub fn may_share_instruction_id(&self, instruction_id: &str, other: &Claim) -> bool {
+        let Some(instruction) = &other.instruction else { return true };
+        let digest = compute_instruction_base(&other.message_id, instruction_id, other.content);
+        self.instruction == other.instruction
+            || (self.has_only_instruction_id()
+                && *instruction == hex::encode(add_occurrence(digest, 1)))
     }
 
     /// Returns `text` as an ID with the settlement date, if `has_dated_ids`.

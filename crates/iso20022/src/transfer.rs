@@ -66,6 +66,20 @@ pub(crate) struct Payment {
     pub instruction_digest: Option<Digest>,
 }
 
+/// Returns the digest that equal transfers of one message share.
+pub(crate) fn compute_instruction_base(
+    message_id: &str,
+    instruction_id: &str,
+    content: Digest,
+) -> Digest {
+    compute_digest(&[message_id.as_bytes(), instruction_id.as_bytes(), &content])
+}
+
+/// Returns the `instruction_digest` of the transfer with `base` that is the `occurrence`th of its message.
+pub(crate) fn add_occurrence(base: Digest, occurrence: u32) -> Digest {
+    compute_digest(&[&base, &occurrence.to_le_bytes()])
+}
+
 impl Transfer {
     /// Returns the ID that it has unless it is a resend, or `None` if it is unrecognizable.
     pub fn build_id(&self, has_dated_ids: bool) -> Option<Vec<u8>> {
@@ -212,11 +226,10 @@ impl TransferContext<'_> {
         content_digest: Digest,
     ) -> Digest {
         let message_id = self.group_header.find_text("MsgId").unwrap_or_default();
-        let digest =
-            compute_digest(&[message_id.as_bytes(), instruction_id.as_bytes(), &content_digest]);
+        let digest = compute_instruction_base(message_id, instruction_id, content_digest);
         let count = self.instruction_counts.entry(digest).or_default();
         *count += 1;
-        compute_digest(&[&digest, &count.to_le_bytes()])
+        add_occurrence(digest, *count)
     }
 
     fn parse_date(&self, text: &str, errors: &mut Vec<String>) -> Result<BusinessDate, String> {

@@ -17,7 +17,8 @@ const ACCOUNTS: &str =
     "identifier,account,currency\nAAAADEFF,10,EUR\nBBBBFRPP,20,EUR\nCCCCITMM,30,EUR\n";
 
 /// Reads a message with one transfer. Each word of `version` is a letter and a value: `I`, `T` and `U` for
-/// references, `M` for `MsgId`, `D` for the settlement date in days from 2026-01-01, `A` for the amount, `S` for the
+/// references, `M` for `MsgId` (verbatim if it has a hyphen),
+/// `D` for the settlement date in days from 2026-01-01, `A` for the amount, `S` for the
 /// ultimate creditor, `B` for another creditor agent, and `C` for the account that the map gives the usual one.
 fn read_version(version: &str, has_dated_ids: bool) -> Message {
     let find_value = |letter| version.split(' ').find_map(|word| word.strip_prefix(letter));
@@ -34,12 +35,15 @@ fn read_version(version: &str, has_dated_ids: bool) -> Message {
     let first_date: BusinessDate = "2026-01-01".parse().unwrap();
     let text = format!(
         "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08\"><FIToFICstmrCdtTrf><GrpHdr>\
-         <MsgId>file-{}</MsgId><NbOfTxs>1</NbOfTxs><IntrBkSttlmDt>{}</IntrBkSttlmDt></GrpHdr><CdtTrfTxInf>\
+         <MsgId>{}</MsgId><NbOfTxs>1</NbOfTxs><IntrBkSttlmDt>{}</IntrBkSttlmDt></GrpHdr><CdtTrfTxInf>\
          <PmtId>{}</PmtId><IntrBkSttlmAmt Ccy=\"EUR\">{}</IntrBkSttlmAmt>\
          <DbtrAgt><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></DbtrAgt>\
          <CdtrAgt><FinInstnId><BICFI>{}</BICFI></FinInstnId></CdtrAgt><UltmtCdtr><Nm>Shop {}</Nm></UltmtCdtr>\
          </CdtTrfTxInf></FIToFICstmrCdtTrf></Document>",
-        find_value('M').unwrap_or("1"),
+        match find_value('M').unwrap_or("1") {
+            text if text.contains('-') => text.to_owned(),
+            number => format!("file-{number}"),
+        },
         BusinessDate(first_date.0 + find_value('D').map_or(0, |days| days.parse().unwrap())),
         String::from_iter(references.into_iter().flatten()),
         find_value('A').unwrap_or("1"),
@@ -60,6 +64,8 @@ struct ModelOrder {
     postings: RefCell<Vec<Posting>>,
     /// The payloads below this position are discarded.
     history_start: Position,
+    /// Whether this release has created the cluster.
+    is_new_cluster: bool,
 }
 
 /// Lets the scheduler run another submitter, or drop this one.
@@ -190,14 +196,13 @@ impl Order for &ModelOrder {
     }
 
     fn predates_claims(&self) -> bool {
-        true
+        !self.is_new_cluster
     }
 
     async fn list_posted_transfers(
         &mut self,
         legs: &BTreeSet<LegKey>,
         _: BusinessDate,
-        end: Option<Position>,
     ) -> Result<Vec<PostedTransfer>, String> {
         yield_once().await;
         let postings = self.postings.borrow();
@@ -207,13 +212,11 @@ impl Order for &ModelOrder {
             else {
                 return None;
             };
-            (end.is_none_or(|end| position < end) && legs.contains(&(debit, credit, amount))).then(
-                || PostedTransfer {
-                    position,
-                    id: posting.id.clone(),
-                    leg: Leg { debit, credit, amount },
-                },
-            )
+            legs.contains(&(debit, credit, amount)).then(|| PostedTransfer {
+                position,
+                id: posting.id.clone(),
+                leg: Leg { debit, credit, amount },
+            })
         });
         Ok(transfers.collect())
     }
@@ -282,14 +285,21 @@ fn a_transfer_that_the_previous_release_settled_stays_settled() {
 
 #[test]
 fn a_resend_without_the_uetr_under_which_the_previous_release_paid_is_not_paid_again() {
-    for (steps, payment_count) in [
-        ("old T1 U1 ACSC, T1 PDNG, T1 U1 ACSC, T1 PDNG", 1),
-        ("old T1 U1 ACSC, T1 U2 PDNG, T1 U1 ACSC", 1),
-        ("old I1 U1 ACSC, I1 PDNG, I1 U2 PDNG, I1 U1 ACSC", 1),
-        ("old I1 T1 ACSC, I1 U1 PDNG, I1 T1 ACSC", 1),
-        ("old T1 U1 ACSC, T2 U2 A2 ACSC, T3 U3 D1 ACSC, U4 ACSC", 4),
-        ("old T1 ACSC, T2 ACSC", 2),
+    // A resend is pending until the first message is submitted again, and is then settled.
+    for (original, resends) in [
+        ("T1 U1", "T1 PDNG"),
+        ("T1 U1", "T1 U2 PDNG"),
+        ("I1 U1", "I1 PDNG, I1 U2 PDNG"),
+        ("I1 T1", "I1 U1 PDNG"),
     ] {
+        let order = ModelOrder::default();
+        order.check_steps(&format!("old {original} ACSC, {resends}"), false, 1);
+        let resends = resends.replace("PDNG", "ACSC");
+        order.check_steps(&format!("{original} ACSC, {resends}"), false, 1);
+    }
+    for (steps, payment_count) in
+        [("old T1 U1 ACSC, T2 U2 A2 ACSC, T3 U3 D1 ACSC, U4 ACSC", 4), ("old T1 ACSC, T2 ACSC", 2)]
+    {
         ModelOrder::default().check_steps(steps, false, payment_count);
     }
     // The first message, when it is submitted again, shows that an equal transfer is another payment.
@@ -300,6 +310,89 @@ fn a_resend_without_the_uetr_under_which_the_previous_release_paid_is_not_paid_a
     let order = ModelOrder::default();
     order.cancel_id("pay-1");
     order.check_steps("old T1 U1 ACSC, T1 PDNG", false, 1);
+}
+
+#[test]
+fn a_pending_resend_does_not_hide_the_payment_of_the_previous_release() {
+    for resend in ["T1", "T1 U2"] {
+        let order = ModelOrder::default();
+        order.check_steps(&format!("old T1 U1 ACSC, {resend} PDNG"), false, 1);
+        order.check_steps("T1 U1 ACSC, T1 D1 ACSC, T1 C21 PDNG, T1 U2 ACSC, U2 ACSC", false, 1);
+    }
+}
+
+#[test]
+fn a_cancellation_finds_the_references_of_a_pending_resend() {
+    let order = ModelOrder::default();
+    order.check_steps("old T1 U1 ACSC, T1 PDNG", false, 1);
+    assert!(order.has_marker(Marker::Claims, "") && order.has_marker(Marker::Description, "pay-1"));
+}
+
+#[test]
+fn a_payment_of_the_previous_release_after_the_first_claim_is_not_paid_again() {
+    ModelOrder::default().check_steps("T9 U9 A9 ACSC, old T1 U1 ACSC, T1 PDNG", false, 2);
+}
+
+/// Open bug: only the statements show such a payment, and no command reads them on this cluster.
+#[test]
+#[should_panic(expected = "T1 PDNG")]
+fn a_payment_of_the_previous_release_on_a_new_cluster_is_not_paid_again() {
+    let order = ModelOrder { is_new_cluster: true, ..ModelOrder::default() };
+    order.check_steps("old T1 U1 ACSC, T1 PDNG", false, 1);
+}
+
+#[test]
+fn a_resend_with_fewer_references_does_not_hide_the_others() {
+    for steps in [
+        "old T1 U1 ACSC, U1 ACSC, T1 PDNG, T1 U2 PDNG",
+        "old I1 U1 ACSC, U1 ACSC, I1 PDNG, I1 U2 PDNG",
+        "old I1 T1 ACSC, T1 ACSC, I1 M2 PDNG",
+        "old T1 U1 ACSC, T2 U1 A2 RJCT, T1 PDNG",
+    ] {
+        ModelOrder::default().check_steps(steps, false, 1);
+    }
+}
+
+#[test]
+fn a_repeated_file_shows_that_another_instruction_id_is_another_payment() {
+    ModelOrder::default().check_steps("old I1 ACSC, I1 ACSC, I2 M2 ACSC", false, 2);
+    ModelOrder::default().check_steps(
+        "old I1 U1 ACSC, I1 U1 ACSC, I2 M2 ACSC, I1 M3 PDNG",
+        false,
+        2,
+    );
+}
+
+#[test]
+fn a_resend_with_a_reused_instruction_id_is_not_rejected() {
+    for (steps, payment_count) in [
+        ("I1 U1 ACSC, I1 ACSC, I1 U2 M2 A3 ACSC, I1 M2 A3 ACSC", 2),
+        ("I1 U1 ACSC, I1 M3 PDNG, I1 U2 M2 A3 ACSC, I1 M4 A3 PDNG", 2),
+        ("I1 ACSC, I1 U2 M2 A3 ACSC, I1 M2 A3 ACSC, I1 M3 A3 PDNG", 2),
+        ("old I1 ACSC, I1 U2 M2 A3 ACSC, I1 M3 A3 PDNG, I1 ACSC", 2),
+    ] {
+        ModelOrder::default().check_steps(steps, false, payment_count);
+    }
+}
+
+#[test]
+fn a_pending_transfer_is_paid_with_the_advised_references() {
+    let order = ModelOrder::default();
+    order.check_steps("I1 U1 ACSC, I1 M2 A2 PDNG", false, 1);
+    order.check_steps("I1 T2 U2 M2 A2 ACSC, I1 M2 A2 ACSC, I1 T2 U2 M3 A2 ACSC", false, 2);
+}
+
+#[test]
+fn a_message_id_that_is_a_cancelled_reference_is_released() {
+    for (id, steps) in
+        [("pay-1", "T1 U1 Mpay-1 RJCT"), ("instruction-1", "I1 U1 Minstruction-1 RJCT")]
+    {
+        let order = ModelOrder::default();
+        order.cancel_id(id);
+        order.check_steps(steps, false, 0);
+        assert!(order.has_marker(Marker::Release, id), "{steps}");
+        assert!(!order.has_marker(Marker::Description, id), "{steps}");
+    }
 }
 
 /// Open bug: that release recorded no `TxId` beside a `UETR`, so this order equals that of a recurring payment.

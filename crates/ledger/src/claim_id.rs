@@ -34,6 +34,8 @@ pub enum Marker {
     Claims,
     /// A transfer has the reference as its `InstrId`.
     Instruction,
+    /// A transfer has it as its `InstrId` beside other references, and an earlier one as its only reference.
+    SharedInstruction,
     /// A transfer has it as its `EndToEndId`, `MsgId` or reused `TxId`. Its cancellation does not stop that transfer.
     Description,
     /// Once the reference is cancelled, no transfer that has its claim or `Instruction` is paid.
@@ -47,6 +49,7 @@ impl Marker {
         let (date, id) = match self {
             Marker::Claims => (date.map(get_claim_period_end), b"claim-references".into()),
             Marker::Instruction => (date, format_id(b"claim-i-", blake3::hash(text))),
+            Marker::SharedInstruction => (date, format_id(b"claim-s-", blake3::hash(text))),
             Marker::Description => (date, format_id(b"claim-d-", blake3::hash(text))),
             Marker::Release => (date, format_id(b"claim-r-", blake3::hash(text))),
         };

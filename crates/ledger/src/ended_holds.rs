@@ -170,7 +170,11 @@ mod tests {
         for (time_ms, &id) in (0..).zip(high_ids.iter().rev()) {
             assert_eq!(holds.check_number(DEBIT, id), Ok(()));
             holds.insert_number(DEBIT, id, time_ms);
-            assert!(holds.recent.get_record_count() < RECORD_COUNT_MAX);
+            assert!(holds.recent.get_record_count() < 448);
+            let newest_ids = high_ids[high_ids.len() - 1 - time_ms as usize..].iter().take(256);
+            for &id in newest_ids {
+                assert_eq!(holds.check_number(DEBIT, id), Err(Rejection::HoldNumberUsed));
+            }
         }
         let (recent_ids, evicted_ids) = high_ids.split_at(holds.recent.get_record_count());
         let is_refused = |&id, cause| holds.check_number(DEBIT, id) == Err(cause);

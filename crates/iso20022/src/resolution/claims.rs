@@ -75,17 +75,24 @@ impl<O: Order> Resolver<'_, O> {
         kind: ReferenceKind,
     ) -> Result<Vec<Step>, String> {
         let has_periods = kind == ReferenceKind::Uetr && self.message.has_dated_ids;
-        match self.mode {
-            ResolutionMode::Claim => {
-                if has_periods {
-                    self.mark_periods(searches, &mut steps).await?;
-                }
-                self.submit_claims(searches, &mut steps).await?;
+        let is_read_only = |step: &mut Step| {
+            let search = &searches[step.search_index];
+            let is_own = step.is_own || Rc::ptr_eq(&search.own, &search.original);
+            self.mode != ResolutionMode::Claim
+                || search.is_held_back
+                || (search.has_marked_instruction_id && is_own)
+        };
+        let mut read_steps = Vec::from_iter(steps.extract_if(.., is_read_only));
+        if !steps.is_empty() {
+            if has_periods {
+                self.mark_periods(searches, &mut steps).await?;
             }
-            ResolutionMode::Read | ResolutionMode::Finalize => {
-                let ids = Vec::from_iter(steps.iter().map(|step| step.id.clone()));
-                self.adopt_earlier_holders(steps.iter_mut().collect(), &ids).await?;
-            }
+            self.submit_claims(searches, &mut steps).await?;
+        }
+        if !read_steps.is_empty() {
+            let ids = Vec::from_iter(read_steps.iter().map(|step| step.id.clone()));
+            self.adopt_earlier_holders(read_steps.iter_mut().collect(), &ids).await?;
+            steps.append(&mut read_steps);
         }
         if has_periods && !steps.is_empty() {
             self.search_other_periods(&mut steps).await?;
@@ -120,6 +127,13 @@ impl<O: Order> Resolver<'_, O> {
                 }
                 continue;
             };
+            if kind == ReferenceKind::LocalId
+                && relation == Relation::Different
+                && search.has_instruction_claim
+            {
+                search.has_reused_instruction_id = true;
+                continue;
+            }
             if let (Relation::Same, Some(claim)) = (relation, &claim) {
                 search.original.clone_from(claim);
             }

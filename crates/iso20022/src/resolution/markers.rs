@@ -1,6 +1,6 @@
 //! Writes the markers by which a lookup or a cancellation of a bare ID learns of the transfers that it may name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanecast_ledger::{Marker, Operation};
 use lanecast_postings::Posting;
@@ -23,6 +23,13 @@ fn build_cancellation(id: Vec<u8>, memo: &[u8]) -> Posting {
 }
 
 impl Search<'_> {
+    /// Returns its `InstrId` as an ID, if an earlier transfer has marked that as its only reference.
+    pub(super) fn find_shared_id(&self, has_dated_ids: bool) -> Option<Vec<u8>> {
+        let text = self.transfer.references.instruction_id.as_deref()?;
+        (self.rival_marker.is_some() && !self.has_only_instruction_id())
+            .then(|| self.own.scope_id(text, has_dated_ids))
+    }
+
     /// Returns the markers of the references that have no claim.
     fn list_markers(&self, has_dated_ids: bool) -> Vec<Posting> {
         let (own, original, references) = (&self.own, &self.original, &self.transfer.references);
@@ -34,6 +41,14 @@ impl Search<'_> {
         let build_marker = |marker: Marker, claim: &Claim, text, memo| {
             build_cancellation(marker.build_id(&claim.scope_id(text, has_dated_ids)), memo)
         };
+        if self.is_held_back {
+            let texts =
+                [Some(&*own.paid_as), own.tx_id.as_deref(), references.instruction_id.as_deref()];
+            let texts = BTreeSet::from_iter(texts.into_iter().flatten());
+            return Vec::from_iter(
+                texts.into_iter().map(|text| build_marker(Marker::Description, own, text, b"")),
+            );
+        }
         let instruction = match self.has_only_instruction_id() && self.find_blocker().is_none() {
             true => Some(build_marker(
                 Marker::Instruction,
@@ -48,7 +63,8 @@ impl Search<'_> {
             references
                 .end_to_end_id
                 .as_deref()
-                .filter(|text| *text != PLACEHOLDER && is_unclaimed(text)),
+                .filter(|text| *text != PLACEHOLDER && is_unclaimed(text))
+                .filter(|&text| Some(text) != references.instruction_id.as_deref()),
             own.tx_id.as_deref().filter(|_| self.has_reused_id),
         ];
         let descriptions = texts
@@ -78,6 +94,18 @@ pub async fn release_ids(
 }
 
 impl<O: Order> Resolver<'_, O> {
+    /// Returns whether a transfer with the date of `claim` has `text` as its `TxId` or `InstrId`. Unlike a
+    /// [`Marker::Description`], their claim and marker are released after a cancellation.
+    fn is_transfer_reference(&self, text: &str, claim: &Claim) -> bool {
+        self.message.transfers.iter().any(|transfer| {
+            let references = &transfer.references;
+            [references.find_tx_id(), references.instruction_id.as_deref()].contains(&Some(text))
+                && transfer.payment.as_ref().is_some_and(|payment| {
+                    !self.message.has_dated_ids || payment.settlement_date == claim.settlement_date
+                })
+        })
+    }
+
     /// Must precede the lookup of the aliases: a cancellation then finds a marker, or is found.
     pub(super) async fn submit_markers(
         &mut self,
@@ -94,12 +122,12 @@ impl<O: Order> Resolver<'_, O> {
             // A date that the cluster refuses has failed the claims of the other transfers with it.
             for claim in [&search.own, &search.original] {
                 dates.entry(claim.settlement_date.filter(|_| has_dated_ids)).or_insert_with(|| {
-                    let id = claim
-                        .scope_id(self.message.id.as_deref().unwrap_or_default(), has_dated_ids);
-                    markers.extend(
-                        [Marker::Claims, Marker::Description]
-                            .map(|marker| build_cancellation(marker.build_id(&id), b"")),
-                    );
+                    let text = self.message.id.as_deref().unwrap_or_default();
+                    let id = claim.scope_id(text, has_dated_ids);
+                    markers.push(build_cancellation(Marker::Claims.build_id(&id), b""));
+                    if !self.is_transfer_reference(text, claim) {
+                        markers.push(build_cancellation(Marker::Description.build_id(&id), b""));
+                    }
                 });
             }
             search_indexes.extend(markers.iter().map(|_| index));
@@ -114,7 +142,11 @@ impl<O: Order> Resolver<'_, O> {
                 _ => {}
             }
         }
-        Ok(())
+        let shared_ids = searches.iter().filter_map(|search| {
+            let id = Marker::SharedInstruction.build_id(&search.find_shared_id(has_dated_ids)?);
+            Some((search.transfer.line_number, id))
+        });
+        submit_cancellations(self.order, shared_ids).await.map(drop)
     }
 
     /// Cancels the payment's ID of each transfer that has a cancelled reference, so that no other version of it is

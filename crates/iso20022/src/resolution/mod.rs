@@ -2,8 +2,10 @@
 //!
 //! `claims` makes all versions of a transfer agree on that ID. `payments` then reads what the order has under it, and
 //! under the IDs that release 0.4.0 or a cancellation may have used, which wrote no claims. `unclaimed` finds the versions
-//! that none of these IDs leads to, and `markers` records the references that have no claim.
+//! that none of these IDs leads to, and `markers` records the references that have no claim. `admission` runs first, and
+//! keeps a version that cannot be paid from claiming its references.
 
+mod admission;
 mod claims;
 mod markers;
 mod payments;
@@ -42,13 +44,12 @@ pub trait Order {
     /// Returns whether an earlier release, which wrote no claims, has created the cluster.
     fn predates_claims(&self) -> bool;
 
-    /// Returns the client's posted transfers with one of `legs`, from the start of `since` in UTC and below `end`, as
-    /// far as the statements have them.
+    /// Returns the client's posted transfers with one of `legs`, from the start of `since` in UTC, as far as the
+    /// statements have them.
     async fn list_posted_transfers(
         &mut self,
         legs: &BTreeSet<LegKey>,
         since: BusinessDate,
-        end: Option<Position>,
     ) -> Result<Vec<PostedTransfer>, String>;
 }
 
@@ -76,6 +77,7 @@ pub enum Resolution {
 }
 
 /// A claim in the order.
+#[derive(Clone)]
 struct Holder {
     position: Position,
     /// `None` if the history lacks it.
@@ -85,6 +87,7 @@ struct Holder {
 }
 
 /// The state of one transfer's resolution.
+#[derive(Clone)]
 struct Search<'a> {
     transfer: &'a Transfer,
     named_encoding: Option<&'static Encoding>,
@@ -99,13 +102,23 @@ struct Search<'a> {
     has_reused_id: bool,
     /// The position of the marker of its `InstrId`, if that was the only reference of just one of the two transfers.
     rival_marker: Option<Position>,
+    /// Why it may be a version of a payment of release 0.4.0.
+    doubt: Option<String>,
+    /// Whether `doubt` keeps it from being paid.
+    is_held_back: bool,
+    /// Whether its only reference is an `InstrId` under which nothing can be paid, since another transfer has marked it.
+    has_marked_instruction_id: bool,
+    /// Whether it has only an `InstrId`, and an earlier version has claimed that with `MsgId` and the content.
+    has_instruction_claim: bool,
+    /// Whether an unrelated transfer holds the `InstrId` that is its only reference.
+    has_reused_instruction_id: bool,
     /// The status of a claim that the cluster has refused.
     refusal: Option<SubmitStatus>,
 }
 
 impl Search<'_> {
     fn has_only_instruction_id(&self) -> bool {
-        self.original.tx_id.is_none() && self.original.find_uetr().is_none()
+        self.original.has_only_instruction_id()
     }
 
     fn find_blocker(&self) -> Option<&Holder> {
@@ -138,10 +151,16 @@ pub async fn resolve_transfers(
             reached_kind,
             has_reused_id: false,
             rival_marker: None,
+            doubt: None,
+            is_held_back: false,
+            has_marked_instruction_id: false,
+            has_instruction_claim: false,
+            has_reused_instruction_id: false,
             refusal: None,
         })
     }));
     let mut resolver = Resolver { order, message, mode };
+    resolver.check_admission(&mut searches).await?;
     resolver.follow_claims(&mut searches).await?;
     if mode == ResolutionMode::Claim {
         resolver.submit_markers(&mut searches).await?;

@@ -12,7 +12,7 @@ use crate::claim::{ReferenceKind, Relation, decode_again};
 
 /// A dated `UETR` or an `InstrId` without a claim is searched this many days before and after its settlement date.
 const UNCLAIMED_DAY_COUNT: u16 = 7;
-pub(super) const NEW_REFERENCES_ADVICE: &str =
+const NEW_REFERENCES_ADVICE: &str =
     "if this is another payment, send it with a new TxId, UETR and InstrId";
 
 /// An ordered transaction that may be the payment of a search.
@@ -74,6 +74,7 @@ impl Search<'_> {
             claims.map(|claim| (claim.scope_id(&claim.paid_as, has_dated_ids), false)),
         );
         ids.dedup();
+        ids[0].1 = self.has_reused_instruction_id;
         ids
     }
 
@@ -191,7 +192,11 @@ impl Search<'_> {
     fn resolve_from_claims(&self, has_dated_ids: bool, doubt: Option<String>) -> Resolution {
         let id = self.original.scope_id(&self.original.paid_as, has_dated_ids);
         let (status, cause) = match (self.refusal, self.find_blocker()) {
-            (None, None) if doubt.is_some() => (SubmitStatus::Unknown, doubt),
+            (None, None | Some(Holder { relation: Relation::Different, .. }))
+                if doubt.is_some() =>
+            {
+                (SubmitStatus::Unknown, doubt)
+            }
             (None, None) => return Resolution::Open { id, is_claimed: !self.holders.is_empty() },
             (Some(status), _) => (status, None),
             (None, Some(&Holder { position, relation, ref claim })) => {
@@ -260,11 +265,15 @@ impl<O: Order> Resolver<'_, O> {
                 if mode == ResolutionMode::Claim && needs_submission {
                     return Resolution::Open { id, is_claimed: true };
                 }
-                // A cancellation does not undo an earlier version that was paid under another ID.
+                // A conflict does not undo an earlier version that was paid under another ID.
                 let resolution =
                     (search.resolve_from_candidates(&candidates, &payloads)).filter(|resolution| {
-                        !(matches!(resolution, Resolution::Cancelled(_))
-                            && doubts.contains_key(&index))
+                        let is_conflict = matches!(
+                            resolution,
+                            Resolution::Cancelled(outcome) | Resolution::Decided(outcome)
+                                if matches!(outcome.status, SubmitStatus::Conflict(_))
+                        );
+                        !(is_conflict && doubts.contains_key(&index))
                     });
                 if resolution.is_none() && expired_indexes.contains(&index) {
                     let status = SubmitStatus::Refused(Refusal::TooOld);

@@ -247,10 +247,9 @@ impl Order for &ClusterOrder {
         &mut self,
         legs: &BTreeSet<LegKey>,
         since: BusinessDate,
-        end: Option<Position>,
     ) -> Result<Vec<PostedTransfer>, String> {
         let reader = &mut self.reader.lock().await;
-        (list_posted_transfers(reader, self.client_id, legs, since, end).await)
+        (list_posted_transfers(reader, self.client_id, legs, since).await)
             .map_err(|error| format!("the payments of earlier releases cannot be read: {error}"))
     }
 }

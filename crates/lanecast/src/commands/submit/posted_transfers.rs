@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use lanecast_client::{ClientError, Reader, StatementCursor};
 use lanecast_iso20022::{LegKey, PostedTransfer};
 use lanecast_ledger::{BusinessDate, Change, Leg, StatementQuery};
-use lanecast_protocol::{ClientId, CommitTime, Position};
+use lanecast_protocol::{ClientId, CommitTime};
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -15,14 +15,10 @@ pub async fn list_posted_transfers(
     client_id: ClientId,
     legs: &BTreeSet<LegKey>,
     since: BusinessDate,
-    end: Option<Position>,
 ) -> Result<Vec<PostedTransfer>, ClientError> {
     let accounts = BTreeSet::from_iter(legs.iter().map(|leg| leg.0));
     let account = *accounts.first().expect("legs is not empty");
-    let end = match end {
-        Some(end) => end,
-        None => reader.query_head_position().await?,
-    };
+    let end = reader.query_head_position().await?;
     let since = CommitTime::from_unix_ms(u64::from(since.0) * DAY_MS);
     let query = StatementQuery { since, limit: 1, ..StatementQuery::new(account) };
     let mut start = match reader.fetch_statement_page(end, &query).await {
