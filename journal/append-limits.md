@@ -42,6 +42,9 @@ which stops for 30% of the time. "Fair queues" limit the CPU and the egress, wit
 
 The first second after an onset has a p99 of 0.3 to 1.5 s, and of over 2 s with 9 nodes. In the traces of the first two collapses, lanes pass between the starved nodes, whose votes wait in their own egress queues. The third was not traced.
 
+On one machine of real processes, with 18 lane nodes, 300,000 tx/s and two members of one lane limited to 7 MB/s, three runs acknowledged the whole rate. Their median second's p99 was 228, 216 and **3,913** ms, and that of the onset 3.7 to 4.4 s.
+That build had the two faults below that concern the hold-off and a starved leader's limits.
+
 On 96 machines at 1.5 million tx/s, with 36 lane nodes, 13 and 14 nodes limited their input in two runs, mostly for 2 to 10 s at a time. Offering 3 million gave 2.70 million, where an earlier fleet gave 1.27.
 That build also had credit per leader, the new lookahead and the new rules for leaders, so **the share of the limits in this is unknown**.
 
@@ -89,6 +92,7 @@ A greedy placement followed by swaps left pairs with two lanes at three nodes pe
 - **Starting at a queue of 30 ms with a demand.** The queues of a general overload started limits, and a tenfold overload kept 71% of its throughput. Only a lane that commits without the node reaches 200 ms.
 - **A target of 20 ms, and probes that start 10% higher.** The median second's p99 rose by 25 to 30 ms. A target of 5 ms gained nothing over 10.
 - **Letting the hold-off end under limits.** The node looked healthy, blamed its leader and took the lanes. Starting a degradation with the limits failed four scenarios, so they only extend one.
+- **Keeping limits that a starved leader had caused.** Its healthy follower counted as catching up, so the transfer to it waited for 2.4 s. They now end once that leader reports its state.
 - **Counting a late follower as stalled.** Its standby became required and got its whole backlog, which stalled the other lanes of that connection.
 
 ## What remains

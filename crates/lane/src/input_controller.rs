@@ -119,6 +119,8 @@ pub struct InputController {
     lanes: BTreeMap<LaneId, LaneInput>,
     /// Present while the input is limited.
     saturation: Option<Saturation>,
+    /// The leader whose appends had the longest queue, when one last exceeded its target.
+    slowest_leader: Option<NodeId>,
     peak_bytes_per_s: f64,
     release_end: Timestamp,
     updated_at: Timestamp,
@@ -194,12 +196,24 @@ impl InputController {
             queues.retain(|queue| !queue.leader.is_silent);
         }
         if queues.iter().any(|queue| !queue.leader.is_starved) {
+            // Limits for that leader's queue would keep it from passing its lanes to this node.
+            let is_cause = |queue: &LaneQueue| Some(queue.leader.node) == self.slowest_leader;
+            if !is_degraded
+                && queues.iter().any(|queue| queue.leader.is_starved && is_cause(queue))
+                && self.saturation.take().is_some()
+            {
+                tracing::info!("input no longer limited");
+            }
             queues.retain(|queue| !queue.leader.is_starved);
         }
         if !self.is_limiting() && (followed.len() < 2 || !is_starved(&queues, is_degraded)) {
             return (now < self.release_end).then(BTreeMap::new);
         }
         let excess = self.measure_excess(now, &queues);
+        if !excess.is_zero() {
+            let slowest = queues.iter().max_by_key(|queue| queue.duration);
+            self.slowest_leader = slowest.map(|queue| queue.leader.node);
+        }
         self.release_end = now + LEASE;
         let budget = self.update_budget(now, excess, received_bytes_per_s);
         Some(budget.map(|budget| self.divide_budget(budget, followed)).unwrap_or_default())
@@ -311,5 +325,35 @@ impl InputController {
             self.saturation = None;
         }
         self.is_limiting().then_some(budget)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs five intervals from `first_index`, in which only the appends of node 1 are late. Returns whether the
+    /// input is then limited.
+    fn run_intervals(controller: &mut InputController, first_index: u32, is_starved: bool) -> bool {
+        for index in first_index..first_index + 5 {
+            let now = Timestamp(1_000_000) + index * UPDATE_INTERVAL;
+            let followed = [(1, 300), (2, 0)].map(|(id, delay_ms)| {
+                let (node, zero) = (NodeId(id), Duration::ZERO);
+                controller.record_report(now, node, Duration::from_millis(delay_ms), zero);
+                let is_starved = is_starved && id == 1;
+                let leader =
+                    Leader { node, is_silent: false, is_starved, lateness: zero, path_rise: zero };
+                FollowedLane { lane: LaneId(id), leader: Some(leader), backlog_count: 0 }
+            });
+            controller.update_limits(now, followed.into(), Duration::ZERO, false);
+        }
+        controller.is_limiting()
+    }
+
+    #[test]
+    fn limits_end_once_the_only_late_leader_reports_that_it_is_starved() {
+        let mut controller = InputController::default();
+        assert!(run_intervals(&mut controller, 0, false));
+        assert!(!run_intervals(&mut controller, 5, true));
     }
 }
