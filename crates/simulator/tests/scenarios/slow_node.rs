@@ -183,7 +183,8 @@ fn node_with_a_slow_link_gives_up_its_lanes() {
     assert_isolation(LaneId(2), limits, &[DegradationCause::Sending, DegradationCause::Network]);
 }
 
-/// Without its lane the node's egress suffices, so it gets the lane back and becomes slow again.
+/// The node gets its lane back and becomes slow again. Feeds alone can fill its link and so prolong its hold-off, so
+/// it has no limit from the second second of a degradation until its end.
 #[test]
 fn second_degradation_of_a_node_with_a_slow_link_costs_no_more_than_the_first_time() {
     let mut run = MeasuredRun::start(build_fleet_topology(), 2000, 1);
@@ -191,7 +192,14 @@ fn second_degradation_of_a_node_with_a_slow_link_costs_no_more_than_the_first_ti
     let limits = NodeLimits { egress_bytes_per_s: Some(400_000), ..NodeLimits::default() };
     run.cluster.set_node_limits(node, limits);
     let election_count = run.cluster.count_elections();
-    let windows = Vec::from_iter((0..10).map(|_| run.run_for(SECOND)));
+    let mut run_step = || {
+        let degradation = find_degradation(&run.cluster, node);
+        let is_limited = degradation.is_none_or(|degradation| degradation.duration_ms < 1000);
+        run.cluster.set_node_limits(node, if is_limited { limits } else { NodeLimits::default() });
+        run.run_for(SECOND / 100)
+    };
+    let steps = Vec::from_iter((0..1000).map(|_| run_step()));
+    let windows = Vec::from_iter(steps.chunks(100).map(|steps| steps[0].start..steps[99].end));
     run.run_for(SECOND);
     assert!(run.cluster.count_elections() >= election_count + 3, "the node has not relapsed");
     let p99s = Vec::from_iter(windows.into_iter().map(|window| run.measure_latency(window, 0.99)));
