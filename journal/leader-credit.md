@@ -41,8 +41,35 @@ All in the simulator.
 
 The last constant is fitted: with a share of 0.4 instead of 0.6, 5 of 8 seeds failed. These scenarios are chaotic near the thresholds of a degradation.
 
+## Results
+
+Simulated, one seed. Leaders' rules and the lookahead changed at the same time, so only the first two rows compare the admission alone.
+
+| | Total window | Credit |
+|---|---|---|
+| 1.5 times what the disks write: the smallest bank's p99 | 818 ms | 218 to 282 ms, by the build |
+| Ten times the capacity: the first second; the others | 69%; 96% or more | 65%; 92% or more |
+| Three times what the disks write, with a restart: the share of the capacity; the longest gap | | 95%; 455 ms |
+| The same without credit, as below cluster version 4; forwarded bytes per acknowledged one | | 95%; 471 ms; 1.26 against 1.03 |
+| Syncs of up to 640 ms at a light load: the p99 | | 1.8 s |
+| A pause of a lane node before three times what the links carry: the longest gap | | 189 ms |
+| One lane of a bank gets no credit for 4 s: the p99 of its other lane | | 42 ms |
+| Both followers of a lane receive two thirds of its rate: the p99 of other regions | | 152 ms; the target is 150 |
+
+On real processes with disks of 25 MB/s, three pairs of runs each on a busy machine:
+
+| | `7601c1c2` | Credit |
+|---|---|---|
+| A restart at 2.5 times the capacity: the longest gap afterwards | 3 to 9 s | 0.23, 0.33, 0.34 s |
+| 900 banks with payloads of 32 KB at 1.6 times the capacity: the longest gap | 3.8 to 5.1 s | 0.46, 0.22, 0.22 s |
+
+**Costs.** A load that starts within a second of an election waits for the window to grow: in one scenario the p99 of the first 3 s was 287 ms instead of 77. A leader adds one small message to each write
+to a gateway, and writes every round while that gateway's credit is low. The CPU time and a large file were not compared, because no quiet machine was available.
+
 ## What stands in the way
 
+- **Feeds share the saturated links.** With a short queue of appends, 16 MB/s are ordered where the scenario expects 17 of 20: the links are over 90% busy, and a replica that is behind spreads its feeds over all three.
+  With one source of feeds, 19 are. The total window reached 18 with the scenario's seed, and failed it too once lanes closed their rounds ahead.
 - **The replies' queue.** A follower's replies wait behind its own appends. With all links saturated, one lane then used 5 of its 7.5 MB/s. Subtracting the replies' lateness was not tried.
 - **A sudden loss of capacity.** An open lane has up to 0.55 s of its earlier rate in flight, which takes seconds on a link that has lost nine tenths.
 - **The client's memory.** A waiting call keeps its whole frame, so a lane that stays without credit ends up blocking a bank at `memory_bytes_max`.

@@ -163,3 +163,38 @@ impl LaneQueue {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::LimitsConfig;
+
+    use super::*;
+    use crate::quotas::Quotas;
+
+    #[test]
+    fn clients_with_small_and_large_records_get_equal_bytes() {
+        let (mut queue, mut quotas, now) = (LaneQueue::default(), Quotas::default(), Timestamp(0));
+        for (client_id, payload_bytes) in [(ClientId(1), 32_000), (ClientId(2), 1000)] {
+            let transaction =
+                Transaction { client_id, id: b"id", payload: &vec![0; payload_bytes] };
+            let attempt = Attempt {
+                session: SessionId(client_id.0.into()),
+                tag: 0,
+                record_bytes: payload_bytes as u16,
+                index_cost: 0,
+                quota: quotas.find_or_insert(client_id, &LimitsConfig::default()),
+            };
+            let attempt = (attempt, RecordChecksum::from_transaction(transaction));
+            (0..400).for_each(|_| {
+                queue.push_attempt(now, WaitingAttempt::new(attempt, transaction, now))
+            });
+        }
+        let mut byte_counts = [0_usize; 2];
+        for _ in 0..330 {
+            let waiting = queue.pop_attempt(|_| true).unwrap();
+            byte_counts[waiting.client_id.0 as usize - 1] +=
+                waiting.get_transaction().payload.len();
+        }
+        assert!(byte_counts[0].abs_diff(byte_counts[1]) <= 36_000, "byte_counts={byte_counts:?}");
+    }
+}

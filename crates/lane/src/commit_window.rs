@@ -311,3 +311,61 @@ impl CommitWindow {
             / now.duration_since(start).max(RATE_INTERVAL_MIN).as_secs_f64()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROUND_US: u64 = 8000;
+
+    /// Keeps a window full for 20 s, in front of a queue that serves `bytes_per_s` and then takes `path_ms`. Returns
+    /// the share of that rate and the longest delay in milliseconds, of the second half.
+    fn run_saturated_lane(bytes_per_s: f64, path_ms: u64) -> (f64, u64) {
+        let mut window = CommitWindow::new(Timestamp(0), 0.0);
+        let mut entries = VecDeque::<(Timestamp, u64, usize)>::new();
+        let (mut served_us, mut total_bytes, mut delay_max_us) = (0, 0, 0);
+        for now_us in (0..20_000_000).step_by(ROUND_US as usize) {
+            let (now, count) =
+                (Timestamp(now_us), entries.partition_point(|entry| entry.1 <= now_us));
+            let committed = Vec::from_iter(entries.drain(..count));
+            let uncommitted_bytes: usize = entries.iter().map(|entry| entry.2).sum();
+            if let Some(&(appended_at, ..)) = committed.last() {
+                let byte_count = committed.iter().map(|entry| entry.2).sum();
+                let commit = Commit {
+                    byte_count,
+                    appended_at,
+                    duration: now.duration_since(appended_at),
+                    forward_queue: Duration::ZERO,
+                    uncommitted_bytes,
+                    probe_index: now_us / PROBE_PERIOD.as_micros() as u64,
+                };
+                window.record_commit(now, commit);
+                if now_us >= 10_000_000 {
+                    total_bytes += byte_count;
+                    delay_max_us = delay_max_us.max(now_us - appended_at.0);
+                }
+            }
+            let round = Duration::from_micros(ROUND_US);
+            let paced_bytes = window.get_pace(1, round) * round.as_secs_f64();
+            let byte_count =
+                (window.get_bytes(1) - uncommitted_bytes as f64).clamp(0.0, paced_bytes);
+            served_us = served_us.max(now_us) + (1e6 * byte_count / bytes_per_s) as u64;
+            entries.push_back((now, served_us + 1000 * path_ms, byte_count as usize));
+        }
+        (total_bytes as f64 / 10.0 / bytes_per_s, delay_max_us / 1000)
+    }
+
+    #[test]
+    fn saturated_lane_is_busy_with_a_bounded_queue_at_any_rate_and_path() {
+        for bytes_per_s in [1e6, 10e6, 100e6] {
+            for path_ms in [2, 30, 80, 300] {
+                let (share, delay_ms) = run_saturated_lane(bytes_per_s, path_ms);
+                let case = format!(
+                    "bytes_per_s={bytes_per_s} path_ms={path_ms} share={share:.2} delay_ms={delay_ms}"
+                );
+                println!("{case}");
+                assert!(share >= 0.9 && delay_ms <= 2 * path_ms + 300, "{case}");
+            }
+        }
+    }
+}

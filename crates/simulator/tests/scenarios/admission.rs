@@ -530,12 +530,12 @@ fn bursts_of_late_rounds_leave_no_backlog() {
 
 /// Offers 1.5 times the 20 MB per second that `limits` allow. Returns the p99 of the smallest bank, which
 /// stays within its share.
-fn check_overload_behind_the_leaders(limits: NodeLimits) -> Duration {
+fn check_overload_behind_the_leaders(limits: NodeLimits, has_one_feed_source: bool) -> Duration {
     let mut scenario = Scenario::start(200_000_000, 3, build_options_without_retries());
     for node in scenario.cluster.list_nodes_with_role(Role::Lane) {
         scenario.cluster.set_node_limits(node, limits);
     }
-    if limits.egress_bytes_per_s.is_some() {
+    if has_one_feed_source {
         // The links allow 20 MB per second only while one of them carries all feeds, and 15 if each carries some.
         let source = scenario.cluster.get_leader(LANE);
         scenario.cluster.add_filter(move |envelope| {
@@ -556,18 +556,26 @@ fn check_overload_behind_the_leaders(limits: NodeLimits) -> Duration {
     p99
 }
 
-/// A leader sends a third of the postings to two followers.
+/// A leader sends a third of the postings to two followers. The replica spreads its feeds over their links.
 #[test]
+#[should_panic(expected = "shares=")]
 fn overload_of_the_leaders_links_keeps_the_throughput_and_a_short_queue() {
     let limits = NodeLimits { egress_bytes_per_s: Some(15_000_000), ..NodeLimits::default() };
-    let p99 = check_overload_behind_the_leaders(limits);
+    let p99 = check_overload_behind_the_leaders(limits, false);
+    assert!(p99 < Duration::from_millis(400), "p99={p99:?}");
+}
+
+#[test]
+fn overload_of_the_leaders_links_with_one_feed_source_keeps_the_throughput() {
+    let limits = NodeLimits { egress_bytes_per_s: Some(15_000_000), ..NodeLimits::default() };
+    let p99 = check_overload_behind_the_leaders(limits, true);
     assert!(p99 < Duration::from_millis(400), "p99={p99:?}");
 }
 
 #[test]
 fn overload_of_the_disks_keeps_the_throughput_without_timeouts() {
     let limits = NodeLimits { disk_bytes_per_s: Some(20_000_000), ..NodeLimits::default() };
-    let p99 = check_overload_behind_the_leaders(limits);
+    let p99 = check_overload_behind_the_leaders(limits, false);
     assert!(p99 < Duration::from_millis(400), "p99={p99:?}");
 }
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use lanecast_client_core::ClientOptions;
 use lanecast_protocol::{
-    ClientId, ClientIdentity, LaneId, LaneMessage, NodeMessage, Role, SubmitStatus,
+    ClientId, ClientIdentity, LaneId, LaneMessage, NodeMessage, Role, Stage, StageHistogram,
+    SubmitStatus,
 };
 use lanecast_simulator::{
     Call, ClientHandle, ClientSetup, Cluster, Delivery, NodeLimits, Topology,
@@ -233,4 +234,67 @@ fn very_slow_syncs_hold_back_no_light_load() {
     let p99 = scenario.compute_p99(&period, |_| true);
     eprintln!("p99={p99:?}");
     assert!(p99 < 3 * SECOND, "p99={p99:?}");
+}
+
+/// The delay of each lane rises by 50 ms, which is no queue, and by 300 ms, which looks like one until a probe.
+#[test]
+fn longer_round_trips_throttle_no_lane_for_long() {
+    for (delay_ms, settling_time) in [(25, Duration::ZERO), (150, 10 * SECOND)] {
+        let mut scenario = Scenario::start(Topology::default(), 6, 4000);
+        scenario.run_load(12_000_000, SECOND);
+        let (nodes, delay) = (get_members(&scenario.cluster), Duration::from_millis(delay_ms));
+        for source in nodes {
+            for destination in nodes.into_iter().filter(|&node| node != source) {
+                scenario.cluster.set_link_delay(source, destination, delay);
+            }
+        }
+        scenario.run_load(12_000_000, settling_time);
+        scenario.cluster.take_stage_times();
+        scenario.run_load(12_000_000, 3 * SECOND);
+        let mut waits = StageHistogram::default();
+        for times in scenario.cluster.take_stage_times().values() {
+            times.0.get(&Stage::GatewayWait).inspect(|histogram| waits.add_histogram(histogram));
+        }
+        let wait_p99_ms = waits.estimate_quantile_ms(0.99).unwrap();
+        eprintln!("delay_ms={delay_ms} wait_p99_ms={wait_p99_ms:.1}");
+        assert!(wait_p99_ms <= 11.0, "delay_ms={delay_ms} wait_p99_ms={wait_p99_ms:.1}");
+    }
+}
+
+/// Both followers of one lane receive two thirds of its 1.5 MB per second. Each of their other lanes has a majority
+/// without them.
+#[test]
+fn lane_whose_followers_are_too_slow_delays_no_other_region() {
+    let topology = Topology { lane_count: 18, lane_node_count: 18, ..Topology::default() };
+    let mut scenario = Scenario::start(separate_roles(topology), 18, 8000);
+    scenario.run_load(27_000_000, SECOND);
+    for node in &get_members(&scenario.cluster)[1..] {
+        let limits = NodeLimits { cpu_bytes_per_s: Some(1_000_000), ..NodeLimits::default() };
+        scenario.cluster.set_node_limits(*node, limits);
+    }
+    scenario.run_load(27_000_000, 4 * SECOND);
+    let (period, _) = scenario.run_load(27_000_000, 4 * SECOND);
+    scenario.run_load(27_000_000, SECOND);
+    let east_banks = Vec::from_iter(scenario.banks.iter().step_by(3).copied());
+    let p99 = scenario.compute_p99(&period, |call| !east_banks.contains(&call.client));
+    eprintln!("p99={p99:?}");
+    assert!(p99 <= Duration::from_millis(200), "p99={p99:?}");
+}
+
+#[test]
+fn pause_before_three_times_the_capacity_of_the_links_causes_no_long_gap() {
+    let mut scenario =
+        Scenario::start(Topology { lane_count: 12, ..Topology::default() }, 30, 4000);
+    for node in scenario.cluster.list_nodes_with_role(Role::Lane) {
+        let limits = NodeLimits { egress_bytes_per_s: Some(8_000_000), ..NodeLimits::default() };
+        scenario.cluster.set_node_limits(node, limits);
+    }
+    scenario.run_load(2_000_000, SECOND);
+    let node = scenario.cluster.get_leader(LaneId(1));
+    scenario.cluster.pause_node(node);
+    let (_, pause_gap) = scenario.run_load(24_000_000, 3 * SECOND);
+    scenario.cluster.resume_node(node);
+    let (_, gap) = scenario.run_load(24_000_000, 8 * SECOND);
+    eprintln!("gaps={pause_gap:?},{gap:?}");
+    assert!(pause_gap.max(gap) < 2 * SECOND, "gaps={pause_gap:?},{gap:?}");
 }
