@@ -52,6 +52,8 @@ const OPENING_TIME_S: f64 = 0.5;
 /// It replaces that time until the queue has been gone for [`RECOVERY_TIME_S`]. A faster adjustment oscillates.
 const ADJUSTMENT_TIME_S: f64 = 2.0;
 const RECOVERY_TIME_S: f64 = 0.2;
+/// Above this base, as with slow syncs, commits are so rare that the adjustment would take tens of seconds.
+const LONG_BASE_S: f64 = 0.35;
 /// The base until a sample is lower, or a probe has measured it.
 const BASE_INITIAL_S: f64 = 0.1;
 /// A longer delay counts as a queue whatever its cause, because attempts time out after 2 s.
@@ -251,7 +253,9 @@ impl CommitWindow {
         }
         let mut is_probe_due = false;
         if self.queued_s < JITTER_TIME_S {
-            let is_recovered = !self.is_saturated || self.unqueued_s > RECOVERY_TIME_S;
+            let is_recovered = !self.is_saturated
+                || self.unqueued_s > RECOVERY_TIME_S
+                || self.base_s > LONG_BASE_S;
             let time_s = if is_recovered { OPENING_TIME_S } else { ADJUSTMENT_TIME_S };
             self.openness = (self.openness + step_s / time_s).min(1.0);
             self.is_saturated &= self.openness < 1.0;
