@@ -51,10 +51,10 @@ Simulated, one seed. Leaders' rules and the lookahead changed at the same time, 
 | Ten times the capacity: the first second; the others | 69%; 96% or more | 65%; 92% or more |
 | Three times what the disks write, with a restart: the share of the capacity; the longest gap | | 95%; 455 ms |
 | The same without credit, as below cluster version 4; forwarded bytes per acknowledged one | | 95%; 471 ms; 1.26 against 1.03 |
-| Syncs of up to 640 ms at a light load: the p99 | | 1.8 s |
+| Syncs of up to 640 ms at a light load: the p99 | | 1.1 s; 2.1 without idle ticks |
 | A pause of a lane node before three times what the links carry: the longest gap | | 189 ms |
 | One lane of a bank gets no credit for 4 s: the p99 of its other lane | | 42 ms |
-| Both followers of a lane receive two thirds of its rate: the p99 of other regions | | 152 ms; the target is 150 |
+| Both followers of a lane receive two thirds of its rate: the p99 of other regions | | 147 to 153 ms; the target is 150 |
 
 On real processes with disks of 25 MB/s, three pairs of runs each on a busy machine:
 
@@ -69,7 +69,7 @@ to a gateway, and writes every round while that gateway's credit is low. The CPU
 ## What stands in the way
 
 - **Feeds share the saturated links.** With a short queue of appends, 16 MB/s are ordered where the scenario expects 17 of 20: the links are over 90% busy, and a replica that is behind spreads its feeds over all three.
-  With one source of feeds, 19 are. The total window reached 18 with the scenario's seed, and failed it too once lanes closed their rounds ahead.
+  With one source of feeds, 16.5 to 19 are. The total window reached 18 with the scenario's seed, and failed it too once lanes closed their rounds ahead.
 - **The replies' queue.** A follower's replies wait behind its own appends. With all links saturated, one lane then used 5 of its 7.5 MB/s. Subtracting the replies' lateness was not tried.
 - **A sudden loss of capacity.** An open lane has up to 0.55 s of its earlier rate in flight, which takes seconds on a link that has lost nine tenths.
 - **The client's memory.** A waiting call keeps its whole frame, so a lane that stays without credit ends up blocking a bank at `memory_bytes_max`.

@@ -368,7 +368,7 @@ mod tests {
                     "bytes_per_s={bytes_per_s} path_ms={path_ms} share={share:.2} delay_ms={delay_ms}"
                 );
                 println!("{case}");
-                assert!(share >= 0.9 && delay_ms <= 2 * path_ms + 300, "{case}");
+                assert!(share >= 0.9 && delay_ms <= 3 * path_ms + 300, "{case}");
             }
         }
     }

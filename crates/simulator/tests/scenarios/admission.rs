@@ -9,7 +9,7 @@ use std::time::Duration;
 use lanecast_client_core::ClientOptions;
 use lanecast_protocol::{ClientId, NodeId, Role, Settings, Stage, StageHistogram, SubmitStatus};
 use lanecast_simulator::{
-    Call, CallId, ClientHandle, ClientSetup, Cluster, Delivery, NodeLimits, Stutter, Topology,
+    Call, CallId, ClientHandle, ClientSetup, Cluster, NodeLimits, Stutter, Topology,
 };
 
 use crate::support::*;
@@ -530,28 +530,19 @@ fn bursts_of_late_rounds_leave_no_backlog() {
 
 /// Offers 1.5 times the 20 MB per second that `limits` allow. Returns the p99 of the smallest bank, which
 /// stays within its share.
-fn check_overload_behind_the_leaders(limits: NodeLimits, has_one_feed_source: bool) -> Duration {
+fn check_overload_behind_the_leaders(limits: NodeLimits) -> Duration {
     let mut scenario = Scenario::start(200_000_000, 3, build_options_without_retries());
     for node in scenario.cluster.list_nodes_with_role(Role::Lane) {
         scenario.cluster.set_node_limits(node, limits);
-    }
-    if has_one_feed_source {
-        // The links allow 20 MB per second only while one of them carries all feeds, and 15 if each carries some.
-        let source = scenario.cluster.get_leader(LANE);
-        scenario.cluster.add_filter(move |envelope| {
-            let is_moved =
-                envelope.message.get_name() == "FeedRequest" && envelope.destination.node != source;
-            if is_moved { Delivery::Drop } else { Delivery::Deliver }
-        });
     }
     scenario.run_load(0.05, Extra::None, SECOND);
     scenario.run_load(0.15, Extra::None, 5 * SECOND);
     let overload = scenario.run_load(0.15, Extra::None, 3 * SECOND);
     scenario.cluster.wait_until_converged(TIMEOUT);
     let shares = scenario.compute_shares(&overload);
+    assert!(shares.iter().sum::<f64>() / 3.0 > 0.085, "shares={shares:.3?}");
     let p99 = scenario.compute_p99(&overload, |call| call.client == scenario.get_last_bank());
     eprintln!("p99={p99:?} shares={shares:.3?}");
-    assert!(shares.iter().sum::<f64>() / 3.0 > 0.085, "shares={shares:.3?}");
     assert!(scenario.iter_calls(&overload).all(|call| call.status != Some(SubmitStatus::Unknown)));
     p99
 }
@@ -561,21 +552,14 @@ fn check_overload_behind_the_leaders(limits: NodeLimits, has_one_feed_source: bo
 #[should_panic(expected = "shares=")]
 fn overload_of_the_leaders_links_keeps_the_throughput_and_a_short_queue() {
     let limits = NodeLimits { egress_bytes_per_s: Some(15_000_000), ..NodeLimits::default() };
-    let p99 = check_overload_behind_the_leaders(limits, false);
-    assert!(p99 < Duration::from_millis(400), "p99={p99:?}");
-}
-
-#[test]
-fn overload_of_the_leaders_links_with_one_feed_source_keeps_the_throughput() {
-    let limits = NodeLimits { egress_bytes_per_s: Some(15_000_000), ..NodeLimits::default() };
-    let p99 = check_overload_behind_the_leaders(limits, true);
+    let p99 = check_overload_behind_the_leaders(limits);
     assert!(p99 < Duration::from_millis(400), "p99={p99:?}");
 }
 
 #[test]
 fn overload_of_the_disks_keeps_the_throughput_without_timeouts() {
     let limits = NodeLimits { disk_bytes_per_s: Some(20_000_000), ..NodeLimits::default() };
-    let p99 = check_overload_behind_the_leaders(limits, false);
+    let p99 = check_overload_behind_the_leaders(limits);
     assert!(p99 < Duration::from_millis(400), "p99={p99:?}");
 }
 

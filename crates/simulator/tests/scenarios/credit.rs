@@ -298,3 +298,21 @@ fn pause_before_three_times_the_capacity_of_the_links_causes_no_long_gap() {
     eprintln!("gaps={pause_gap:?},{gap:?}");
     assert!(pause_gap.max(gap) < 2 * SECOND, "gaps={pause_gap:?},{gap:?}");
 }
+
+/// Each posting crosses the links to two followers and to the replica, so they carry 15 MB per second.
+#[test]
+fn overload_of_the_links_keeps_them_busy_without_resends() {
+    let mut scenario = Scenario::start(separate_roles(Topology::default()), 24, 4000);
+    for node in scenario.cluster.list_nodes_with_role(Role::Lane) {
+        let limits = NodeLimits { egress_bytes_per_s: Some(15_000_000), ..NodeLimits::default() };
+        scenario.cluster.set_node_limits(node, limits);
+    }
+    scenario.run_load(30_000_000, 3 * SECOND);
+    scenario.take_forwarded_bytes();
+    let (period, gap) = scenario.run_load(30_000_000, 6 * SECOND);
+    let byte_count = scenario.iter_acknowledged(&period).count() * scenario.memo_bytes;
+    let forward_ratio = scenario.take_forwarded_bytes() as f64 / byte_count as f64;
+    let figures = format!("byte_count={byte_count} gap={gap:?} forward_ratio={forward_ratio:.2}");
+    eprintln!("{figures}");
+    assert!(byte_count >= 6 * 12_750_000 && gap < SECOND && forward_ratio < 1.2, "{figures}");
+}
