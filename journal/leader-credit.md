@@ -64,7 +64,8 @@ On real processes with disks of 25 MB/s, three pairs of runs each on a busy mach
 | 900 banks with payloads of 32 KB at 1.6 times the capacity: the longest gap | 3.8 to 5.1 s | 0.46, 0.22, 0.22 s |
 
 **Costs.** A load that starts within a second of an election waits for the window to grow: in one scenario the p99 of the first 3 s was 287 ms instead of 77. A leader adds one small message to each write
-to a gateway, and writes every round while that gateway's credit is low. The CPU time and a large file were not compared, because no quiet machine was available.
+to a gateway, and writes every round while that gateway's credit is low. A file of a million payments took 2.7 s, and 2.0 s again, against 3.2 and 2.7 before: one run each, on a busy machine, with builds that differ in more than
+the admission. The CPU time at peak load has no valid measurement, because the generator was late in every run.
 
 ## What stands in the way
 
