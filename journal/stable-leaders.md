@@ -77,7 +77,10 @@ The goal of 120 ms is missed. Phases settle either at 112 to 130 ms or at 140 to
 
 ## What remains
 
-- Where a node's two leaders both start to send slowly at once, it takes their lateness for its own, and lanes wander for seconds. That needs groups of three or five members.
+- One random run in about 5,000 missed the bound of 2 s: a timeout of 800 ms, a successor that lacked 368 entries, and then an election delay that also followed the timeout. That delay is now at most 300 ms, which is 1.75 s in all by calculation.
+  No test shows it, and a lagging voter with a small backlog can still be chosen as the successor.
+- With the leaders' credit and the input limits, one of 24 trials of [the slow link](bugs/slow-link-node-is-reelected.md) on a busy machine had a gap of 3.5 s: the slow node transferred nothing and resigned. The cause is not known.
+- Where a node's two leaders both start to send slowly at once, it takes their lateness for its own, and lanes wander for seconds. That takes groups of three, five members, or two slow links that happen to lead both of its other lanes.
   A time stamp beside each heartbeat would tell a sender's queue from the receiver's. `member_whose_two_leaders_send_slowly_at_once_is_not_degraded` is an expected failure.
 - With three starved members of five, the lanes settle within 2 s, but the p99 stayed at seconds for a run of 10 s. The cause was not established.
 - Nothing limits the lanes that a node inherits. A dedicated gateway still judges itself by the ordering latency.

@@ -12,6 +12,9 @@ use crate::peer_monitor::{Confirmation, PeerMonitor, Suspicion};
 
 /// A member without a leader starts a pre-vote after one to two times this delay.
 const ELECTION_DELAY: Duration = Duration::from_millis(200);
+/// A longer failure timeout raises that delay up to this. The longest timeout, a failover whose successor cannot
+/// win and the election after it must together take under 2 s.
+const ELECTION_DELAY_MAX: Duration = Duration::from_millis(300);
 /// A member waits this much longer, which exceeds the others' random part, if it is draining or
 /// degraded, or another one campaigns.
 const EXTRA_ELECTION_DELAY: Duration = Duration::from_millis(300);
@@ -153,7 +156,7 @@ impl Liveness {
                 && member.get_term() > self.watched_term
                 && context.peers.find_suspicion(member.get_term().get_owner())
                     != Some(Suspicion::Silent);
-            let delay = ELECTION_DELAY.max(context.peers.get_timeout())
+            let delay = context.peers.get_timeout().clamp(ELECTION_DELAY, ELECTION_DELAY_MAX)
                 + get_extra_delay(member, context.health.is_degraded() || is_candidate_running);
             self.election_term = member.get_term();
             self.election_time =
