@@ -1,6 +1,7 @@
 //! Replicas whose source is slow, and replicas whose own link is.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::panic::resume_unwind;
 use std::time::Duration;
 
 use lanecast_protocol::{FeedCounters, NodeId, NodeMessage, ReplicaMessage, Role, Settings};
@@ -409,7 +410,16 @@ fn forwarders_that_send_slowly_delay_no_other_replica() {
 #[should_panic(expected = "the other replicas have lag=")]
 fn forwarders_that_send_slowly_delay_no_other_replica_on_limited_links() {
     let faulty_limits = NodeLimits { cpu_bytes_per_s: None, ..build_link_limits(25) };
-    for seed in 1..=48 {
-        check_slow_forwarders_with_seed(faulty_limits, build_link_limits(300), seed);
+    for seeds in Vec::from_iter(1..=48).chunks(8) {
+        std::thread::scope(|scope| {
+            let check_seed = |&seed| {
+                scope.spawn(move || {
+                    check_slow_forwarders_with_seed(faulty_limits, build_link_limits(300), seed)
+                })
+            };
+            let threads = Vec::from_iter(seeds.iter().map(check_seed));
+            let results = Vec::from_iter(threads.into_iter().map(|thread| thread.join()));
+            results.into_iter().filter_map(Result::err).for_each(|error| resume_unwind(error));
+        });
     }
 }
