@@ -39,8 +39,10 @@ impl Credit {
         Credit { total_bytes, in_flight_bytes, consumed_counts: [0; 2], period_end: Timestamp(0) }
     }
 
-    pub fn advance_time(&mut self, time: DetectorTime) {
-        if time >= self.period_end {
+    /// In a backlog a period lasts until something is consumed, so the window also grows behind a source whose
+    /// reads take longer.
+    pub fn advance_time(&mut self, time: DetectorTime, has_backlog: bool) {
+        if time >= self.period_end && (!has_backlog || self.consumed_counts[1] > 0) {
             (self.consumed_counts, self.period_end) =
                 ([self.consumed_counts[1], 0], time + WINDOW_PERIOD);
         }

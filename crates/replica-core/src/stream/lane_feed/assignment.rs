@@ -52,7 +52,7 @@ impl LaneFeed {
     }
 
     fn poll_deadlines(&mut self, time: DetectorTime, sources: &mut Sources) {
-        self.credit.advance_time(time);
+        self.credit.advance_time(time, self.has_backlog);
         let (committed_index, lag_count) =
             (self.buffer.get_committed().index, self.buffer.get_lag_count());
         let is_credit_limited = self.is_credit_limited();
