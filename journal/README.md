@@ -10,11 +10,14 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Checksums from the lanes in every summary](summary-checksums.md)
 - [Takeover, false suspicions and catch-up](failover.md)
 - [Lookahead, the round offset and idle ticks](round-timing.md)
+- [A lane closes ahead by its whole delay](lookahead-by-whole-delay.md)
 - [Slow nodes](slow-nodes.md)
+- [Stable leaders](stable-leaders.md)
 - [Moving members, and recovering a lost majority](member-moves.md)
 - [A move ends before a common voter is replaced](move-before-replacement.md)
 - [Followers relay requests across a cut](forward-relay.md)
 - [One spare rate per lane node](egress-budget.md)
+- [A starved member's capacity goes to the lanes that wait for it](append-limits.md)
 - [Catching up a member after trimming](member-installation.md)
 - [A commit time for each position](commit-time.md)
 - [Commit times from clocks that agree now](clock-agreement.md)
@@ -98,6 +101,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Admission by credit](credit.md)
 - [Admission by measured queue delay](queue-delay-admission.md)
 - [Admission by queues that are measured where they are](measured-queues.md)
+- [Credit from each leader](leader-credit.md)
 - [Fairness between banks](fairness.md)
 - [Overload](overload.md)
 - [Checksums for the remaining buffers of transactions and results](buffer-checksums.md)
@@ -131,8 +135,6 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Where the time goes at full size](time-budget.md)
 - [Latency on hosts that withhold CPU time](fleet-latency.md)
 - [Starved machines: a model, and which member leads](starved-machines.md)
-- [Two starved members of one lane limit the cluster](bug-two-starved-members.md)
-- [Leaders change without end on a starved fleet of five members](bug-full-size-churn.md)
 - [The cluster file in control records](configuration-records.md)
 
 ## Measurements
@@ -144,7 +146,6 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [The implementation of AES-GCM](cipher-implementation.md)
 - [From the acknowledgement to the result](result-delay.md)
 - [A persistent delay throttled the largest banks](bug-largest-bank-is-throttled.md)
-- [A leader's `busy` shrank no window](bugs/leader-refusals-shrink-no-window.md)
 - [The sources of a gateway's results](result-sources.md)
 - [What a replica costs per round, and its priority](replica-round-cost.md)
 - [The replica's cost per transaction and per round](replica-cost.md)
@@ -177,6 +178,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [An independent check of the promises](promise-audit.md)
 - [The deterministic simulator](simulator.md)
 - [Review of changed tests](test-review.md)
+- [Review of control records and rule versions](test-review-0.4.0-control.md)
 - [Review of the tests of commit times and of the clients' fixes](test-review-0.4.0-clocks-and-clients.md)
 - [Review of columns, replica kinds, sources and admission](test-review-0.4.0-columns.md)
 - [Review of the tests that changed with holds, dated IDs, shards and checkpoints](test-review-0.4.0-growth.md)
@@ -189,3 +191,46 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Review of the base snapshots' tests](test-review-0.4.0-retention.md)
 - [Review of attempt checksums, the client's clock, sole voters and the upgrade's state machine](test-review-0.4.0-safety.md)
 - [Review of the disk proofs, ID policies and wire versions](test-review-0.4.0-votes-and-ids.md)
+
+## Open bugs
+
+- [One absent lane node stops submissions over HTTP](bug-absent-lane-node-stops-http.md)
+- [A flood raises the other banks' latency for as long as it lasts](bug-flood-raises-latency.md)
+- [Leaders change without end on a starved fleet of five members](bug-full-size-churn.md)
+- [One damaged page on each member lost a lane's trimmed IDs](bug-id-index-is-never-scrubbed.md)
+- [A crash beside a member that catches up](bug-lagging-voter-delays-failover.md)
+- [The lanes' disks fill although trimming is on](bug-lane-disks-fill.md)
+- [Two documented limits do not hold](bug-limits-of-policies-and-accounts.md)
+- [A 0.4.0 command pays without claims after the upgrade](bug-previous-client-pays-without-claims.md)
+- [A second disk fault during a catch-up stops a lane](bug-second-disk-fault-stops-lane.md)
+- [`peak.toml` stalls for seconds without a fault](bug-stalls-at-peak-load.md)
+- [Two starved members of one lane limit the cluster](bug-two-starved-members.md)
+- [A node that had missed a resumption by 0.2.0 never adopted a later file](bug-upgrade-keeps-ended-suspension.md)
+- [A varying delay stops a follower's replication](bug-varying-delay-starves-follower.md)
+- [A varying delay shrinks the lanes' credit below a light load](bug-varying-delay-throttles-lanes.md)
+
+## Recently closed bugs
+
+[`bugs/`](bugs) has the earlier ones too.
+
+- [A transfer stayed pending with the advised `UETR`](bugs/advised-uetr-stays-pending.md)
+- [A stopped node's address stayed in use](bugs/child-holds-stopped-listener.md)
+- [An equal payment with another `InstrId` stayed pending](bugs/equal-instruction-payment-stays-pending.md)
+- [A flapping link between two regions changed leaders at every cut](bugs/flapping-link-moves-lanes.md)
+- [With shards, a subscription to an idle order got no line](bugs/idle-shard-sends-no-progress.md)
+- [A transfer was not recognized by its `InstrId`](bugs/instruction-id-not-recognized.md)
+- [The resend of a settled transfer with a reused `InstrId` was rejected](bugs/instruction-resend-rejected.md)
+- [A late pacs.008 made a cancelled ID `invalid`](bugs/late-pacs008-hides-cancellation.md)
+- [A leader's `busy` shrank no window](bugs/leader-refusals-shrink-no-window.md)
+- [A `MsgId` made a cancelled ID `invalid`](bugs/message-id-hides-cancellation.md)
+- [Overload with one fault stopped delivery for seconds](bugs/overload-collapses-admission.md)
+- [A resend with fewer references hid the others](bugs/partial-claim-hides-payment.md)
+- [A pending resend hid the payment of 0.4.0](bugs/pending-resend-claims-references.md)
+- [A payment of 0.4.0 after the bank's first claim was paid again](bugs/previous-client-after-first-claim.md)
+- [A resend of a transfer that 0.4.0 settled was paid again](bugs/resend-of-earlier-release-paid-again.md)
+- [A node behind a slow link regained its lanes and stopped the order](bugs/slow-link-node-is-reelected.md)
+- [A replica never catches up from members with slow disks](bugs/slow-reads-keep-replica-behind.md)
+- [Starved followers deposed or degraded a healthy leader](bugs/starved-followers-depose-leader.md)
+- [A subscription stayed on a replica that fell behind](bugs/subscription-stays-on-lagging-replica.md)
+- [A following tail exited while the whole order was stalled](bugs/tail-exits-in-stalled-order.md)
+- [Tests expected statuses that a change of leader alters](bugs/tests-expect-no-resend.md)
