@@ -419,7 +419,9 @@ fn forwarders_that_send_slowly_delay_no_other_replica_on_limited_links() {
             };
             let threads = Vec::from_iter(seeds.iter().map(check_seed));
             let results = Vec::from_iter(threads.into_iter().map(|thread| thread.join()));
-            results.into_iter().filter_map(Result::err).for_each(|error| resume_unwind(error));
+            if let Some(error) = results.into_iter().find_map(Result::err) {
+                resume_unwind(error);
+            }
         });
     }
 }
