@@ -15,3 +15,5 @@ A regression against 0.4.0, from the [input limits](append-limits.md). No fix ha
 - **Cause, by reading** `crates/lane/src/input_controller.rs`: each 30 ms with an excess delay sets the capacity to the received rate, which results from the previous limit. A delay that is not this node's queue thus takes it to 16 kB/s within one period.
   The recovery needs 1.7 s without an excess. A delay counts as that of the path only after 1 s and twice the delay, and each low delay restarts that.
 - **Design:** bound the capacity from below by the highest recent rate, or decrease it once per feedback delay, and only if the previous decrease shortened the queue.
+- **Test:** `follower_with_a_varying_input_delay_keeps_up` is an expected failure. After 14 s, the simulated follower lacks 13.4 s of a lane, against a bound of 1 s. It lacks 0.26 s with a constant delay of 250 ms,
+  and 0.02 s if its `AppendLimits` are dropped, which confirms that the limits are the cause.

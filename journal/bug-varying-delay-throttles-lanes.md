@@ -19,3 +19,5 @@ On heavily oversubscribed CPUs, it was 18, 27 and 32 s against 6, 19 and 16 s; t
 - **Cause, by reading** `crates/lane/src/commit_window.rs`: the base is the least delay, so the varying part counts as a queue. A saturated window is the mean rate times the base and 90 ms.
   If the mean delay exceeds that, the rate falls with each round trip, although that does not shorten the delay. The leaders logged 120 to 440 kB/s per lane, at a demand of about 1,000.
 - **Design:** bound the window from below by a share of the peak rate, or take a probe's high delays into the base.
+- **Test:** `varying_delay_beside_an_absent_member_throttles_no_lane` is an expected failure. The simulated p99 is 9.1 s, against a bound of 2 s. It is 0.16 s without the delay, and 1.4 s with a constant one of 250 ms.
+  Dropping `AppendLimits` changes nothing, so the cause is not that of [the starved follower](bug-varying-delay-starves-follower.md).

@@ -50,3 +50,4 @@ mod sources;
 mod starved_members;
 mod support;
 mod unreachable_leader;
+mod varying_delay;
