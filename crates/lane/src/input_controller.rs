@@ -21,6 +21,8 @@ const DELAY_INTERVAL_COUNT: usize = 3;
 const QUEUE_MAX: Duration = Duration::from_millis(200);
 /// The same for a degraded node, which is known to stand out.
 const DEGRADED_QUEUE_MAX: Duration = Duration::from_millis(30);
+/// A new process starts no limits for this long. Its first messages have waited for it, not for its input.
+const START_TIME: Duration = Duration::from_secs(2);
 /// The queues that the limits maintain: for a lane with a demand, and for any other.
 const DEMAND_QUEUE_TARGET: Duration = Duration::from_millis(10);
 const QUEUE_TARGET: Duration = Duration::from_millis(40);
@@ -73,6 +75,8 @@ struct Connection {
     /// When the last report would have arrived without a delay.
     undelayed_arrival: Timestamp,
     report_interval: Duration,
+    /// The delay of that report.
+    last_delay: Duration,
     /// The least delay of the current interval, and those of the last ones.
     current_delay: Option<Duration>,
     delays: [Duration; DELAY_INTERVAL_COUNT],
@@ -123,6 +127,7 @@ pub struct InputController {
     slowest_leader: Option<NodeId>,
     peak_bytes_per_s: f64,
     release_end: Timestamp,
+    first_update: Option<Timestamp>,
     updated_at: Timestamp,
 }
 
@@ -152,7 +157,7 @@ impl InputController {
     ) {
         let connection = self.connections.entry(source).or_default();
         connection.undelayed_arrival = Timestamp(now.0.saturating_sub(delay.as_micros() as u64));
-        connection.report_interval = report_interval;
+        (connection.report_interval, connection.last_delay) = (report_interval, delay);
         connection.current_delay = Some(connection.current_delay.unwrap_or(delay).min(delay));
     }
 
@@ -184,9 +189,18 @@ impl InputController {
         is_degraded: bool,
     ) -> Option<BTreeMap<LaneId, u64>> {
         let received_bytes_per_s = self.finish_interval(now);
+        let is_any_on_time = followed
+            .iter()
+            .filter_map(|lane| self.connections.get(&lane.leader?.node))
+            .any(|connection| connection.get_queue() <= DEMAND_QUEUE_TARGET);
         let mut queues = Vec::from_iter(followed.iter().filter_map(|lane| {
             let leader = lane.leader?;
-            let duration = self.connections.get(&leader.node)?.get_queue();
+            let connection = self.connections.get(&leader.node)?;
+            // One overdue leader may have stopped, and is not yet silent if the failure timeout is long.
+            let duration = match self.is_limiting() || !is_any_on_time {
+                true => connection.get_queue(),
+                false => connection.get_queue().min(connection.last_delay),
+            };
             let (demand, duration) =
                 (self.find_demand(lane.lane), duration.saturating_sub(ambient_delay));
             Some(LaneQueue { leader, demand, duration })
@@ -206,7 +220,10 @@ impl InputController {
             }
             queues.retain(|queue| !queue.leader.is_starved);
         }
-        if !self.is_limiting() && (followed.len() < 2 || !is_starved(&queues, is_degraded)) {
+        let is_starting = now < *self.first_update.get_or_insert(now) + START_TIME;
+        if !self.is_limiting()
+            && (is_starting || followed.len() < 2 || !is_starved(&queues, is_degraded))
+        {
             return (now < self.release_end).then(BTreeMap::new);
         }
         let excess = self.measure_excess(now, &queues);
@@ -332,11 +349,15 @@ impl InputController {
 mod tests {
     use super::*;
 
+    fn create_started_controller() -> InputController {
+        InputController { first_update: Some(Timestamp(0)), ..InputController::default() }
+    }
+
     /// Runs five intervals from `first_index`, in which only the appends of node 1 are late. Returns whether the
     /// input is then limited.
     fn run_intervals(controller: &mut InputController, first_index: u32, is_starved: bool) -> bool {
         for index in first_index..first_index + 5 {
-            let now = Timestamp(1_000_000) + index * UPDATE_INTERVAL;
+            let now = Timestamp(0) + START_TIME + index * UPDATE_INTERVAL;
             let followed = [(1, 300), (2, 0)].map(|(id, delay_ms)| {
                 let (node, zero) = (NodeId(id), Duration::ZERO);
                 controller.record_report(now, node, Duration::from_millis(delay_ms), zero);
@@ -351,8 +372,38 @@ mod tests {
     }
 
     #[test]
-    fn limits_end_once_the_only_late_leader_reports_that_it_is_starved() {
+    fn new_process_starts_no_limit() {
         let mut controller = InputController::default();
+        assert!(!run_intervals(&mut controller, 0, false));
+        assert!(run_intervals(&mut controller, 70, false));
+    }
+
+    #[test]
+    fn leader_that_stops_starts_no_limit() {
+        let (mut controller, zero) = (create_started_controller(), Duration::ZERO);
+        for index in 0..20 {
+            let now = Timestamp(0) + START_TIME + index * UPDATE_INTERVAL;
+            let followed = [1, 2].map(|id| {
+                let node = NodeId(id);
+                if id == 2 || index < 5 {
+                    controller.record_report(now, node, zero, zero);
+                }
+                let leader = Leader {
+                    node,
+                    is_silent: false,
+                    is_starved: false,
+                    lateness: zero,
+                    path_rise: zero,
+                };
+                FollowedLane { lane: LaneId(id), leader: Some(leader), backlog_count: 0 }
+            });
+            assert_eq!(controller.update_limits(now, followed.into(), zero, false), None);
+        }
+    }
+
+    #[test]
+    fn limits_end_once_the_only_late_leader_reports_that_it_is_starved() {
+        let mut controller = create_started_controller();
         assert!(run_intervals(&mut controller, 0, false));
         assert!(!run_intervals(&mut controller, 5, true));
     }

@@ -32,6 +32,9 @@ const BACKGROUND_SAMPLE_COUNT: usize = 3;
 /// The time constants with which a peer's gap and the fleet's lateness are forgotten.
 const GAP_DECAY_TIME: Duration = Duration::from_secs(60);
 const LATENESS_DECAY_TIME: Duration = Duration::from_secs(8);
+/// A gap above this many times `failure_timeout_ms` is forgotten sooner, since it would slow a later failover most.
+const LONG_GAP_FACTOR: u32 = 8;
+const LONG_GAP_DECAY_TIME: Duration = Duration::from_secs(2);
 /// The interval between reports to a peer that gets none at each tick.
 const BACKGROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// A leader measures its sending lateness only at healthy peers. A node therefore finds nobody late until this
@@ -250,7 +253,9 @@ impl PeerMonitor {
             duration.mul_f64(1.0 - elapsed.div_duration_f64(decay_time).min(1.0))
         };
         for peer in self.peers.values_mut() {
-            peer.short_gap = decay_duration(peer.short_gap, GAP_DECAY_TIME);
+            let is_long = peer.short_gap > self.timeout_min * LONG_GAP_FACTOR;
+            let decay_time = if is_long { LONG_GAP_DECAY_TIME } else { GAP_DECAY_TIME };
+            peer.short_gap = decay_duration(peer.short_gap, decay_time);
         }
         let (majority_count, short_gap_max) =
             (self.peers.len() / 2 + 1, self.timeout_min * SHORT_GAP_FACTOR);

@@ -11,6 +11,9 @@ use crate::estimators::QueueTimer;
 use crate::host_context::HostContext;
 use crate::peer_monitor::convert_to_us;
 
+/// A lateness of this length is a step of the clock. After a pause that long, the node has lost its lanes, which degrades it.
+const CLOCK_STEP_MIN: Duration = Duration::from_secs(600);
+
 /// Times the queues of this node's worker threads.
 #[derive(Default)]
 pub(super) struct WorkerTimers {
@@ -95,14 +98,16 @@ impl LaneHost {
             timers.completed_lookup_count + timers.lookup_start_times.len() as u64,
             timers.completed_lookup_count,
         );
-        let tick_lateness = now.duration_since(context.ticks.get_next_tick());
+        let discard_step = |time| if time < CLOCK_STEP_MIN { time } else { Duration::ZERO };
+        let tick_lateness = discard_step(now.duration_since(context.ticks.get_next_tick()));
         let samples = [
             (tick_lateness, Cpu),
             (timers.writes.get_wait(), Disk),
             (timers.lookups.get_wait(), IdIndex),
             (context.peers.get_receiving_lateness(), Receiving),
             (context.peers.measure_own_sending_lateness(), Sending),
-        ];
+        ]
+        .map(|(lateness, cause)| (discard_step(lateness), cause));
         let deposed_lanes = self.lanes.iter_mut().map(|lane| lane.take_deposition());
         let was_deposed = deposed_lanes.fold(false, |was_any, was_deposed| was_any | was_deposed);
         let HostContext { health, links, peers, .. } = &mut self.context;

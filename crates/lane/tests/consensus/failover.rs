@@ -134,9 +134,12 @@ fn successor_of_an_abandoned_lane_is_elected_without_the_leaders_long_backlog() 
     (2..12).for_each(|round| group.append_batch(0, round));
     group.network.clear();
     group.call_member(0, |member, output| member.abandon_leadership(NodeId(2), output));
-    group.run_among(&[0, 1, 2]);
+    // Only the pushed vote overtakes the appends. The leader's later messages wait behind them.
+    while group.sync_write(0) {}
+    group.deliver_to(2);
+    group.run_among(&[1, 2]);
     assert!(group.members[2].is_leader());
-    group.commit_skip(2, 12, &[0, 1, 2]);
+    group.commit_skip(2, 12, &[1, 2]);
     assert_eq!(group.learned_rounds, []);
 }
 

@@ -1,0 +1,19 @@
+# What failed when credit, input limits and the leader rules met
+
+Each of the three had passed its own scenarios. Together, on `502d1065`, three of 10,000 seeds failed, and two scenarios without idle ticks. The simulator found all of them.
+
+| Showed as | Cause | Fix | Test |
+|---|---|---|---|
+| Seed 6987: no delivery for 2 s after a leader's pause | Earlier faults had raised the failure timeout to 545 ms. A follower took the paused leader's overdue reports for its own queue, limited its input, and so counted as catching up. The two followers then voted for each other. | While another leader is on time, only a report that has arrived starts limits | `leader_that_stops_starts_no_limit` |
+| Seed 8437: the same after a crash | The timeout was 935 ms, and was forgotten only over 60 s | Gaps above eight times `failure_timeout_ms` are forgotten in 2 s. The five failovers that were logged in 95 s on 96 machines had timeouts of 62 to 102 ms, so that should not affect a fleet. | Only that seed, which passed with this fix |
+| A gap of 2.4 s after the restart of a lane's only follower | The new process limited its input for messages that had waited for its start | No limits in the first 2 s | `new_process_starts_no_limit`, and the scenario |
+| A step of a leader's clock delayed a posting by 276 ms | The step counted as a lateness of an hour, so a healthy leader gave up its lane. A posting that was refused both before and during the transfer reached its fifth backoff. Whether one did depended on its phase. | A lateness of 10 minutes is no sample | `clock_step_of_up_to_a_day_delays_only_until_the_other_clocks_follow` |
+
+**A wrong turn.** At first no overdue report started limits. A node whose whole input had stalled then pushed its votes alone, and `leader_behind_a_slow_link_loses_its_lanes_once` had 8 elections instead of 4.
+
+## Open
+
+Seed 9576 stopped a lane: its new leader lost power in the middle of a move, two more moves of that lane followed, and the node had no proof of its disk. It resembles [the outages after cancelled moves](checks-of-0.4.0.md#30000-new-simulator-seeds), and was not analysed further.
+**It is not fixed.** The changes above alter that seed's course, so it fails only on `502d1065`.
+
+Several scenarios of overload pass with their own seed and fail with others: [one in 16](leader-credit.md), and for `node_with_too_little_cpu_gives_up_its_lanes` 6 in 24. Any change of the timing can therefore fail them.
