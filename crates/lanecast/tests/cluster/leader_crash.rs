@@ -11,6 +11,9 @@ use lanecast_testbed::workload::Topology;
 use crate::support::*;
 
 const HELD_COUNT: usize = 20_000;
+/// See "The credit of a lane" in `docs/limits.md`.
+const OPEN_WINDOW_BYTES: usize = 1 << 20;
+const OPENING_COMMIT_COUNT: u64 = 125;
 const ID_PREFIX: &str = "held";
 const LEADER: &str = "lane-east-1";
 const NEAR_FOLLOWER: &str = "lane-central-1";
@@ -48,6 +51,18 @@ impl Scenario {
         .await;
         let session = GatewaySession::open(&cluster, 1, LEADER).await;
         Scenario { cluster, session, postings }
+    }
+
+    /// Waits until the lane's window holds all postings without a commit. A new leader's window starts at 64 KiB,
+    /// and reaches 1 MiB after 0.8 s of commits without a queue. Each commit counts for at least a round.
+    async fn wait_until_window_is_open(&self) {
+        let records = self.postings.iter().map(Posting::as_transaction);
+        let byte_count: usize = records.map(|record| record.get_record_bytes()).sum();
+        assert!(byte_count < OPEN_WINDOW_BYTES, "byte_count={byte_count} exceeds an open window");
+        let fetch_commit_index = async || self.cluster.fetch_members(LEADER).await[0].commit_index;
+        let end_index = fetch_commit_index().await.0 + OPENING_COMMIT_COUNT;
+        wait_until("the lane's window is open", async || fetch_commit_index().await.0 >= end_index)
+            .await;
     }
 
     async fn send_postings(&mut self) {
@@ -125,6 +140,7 @@ async fn transactions_that_were_only_received_are_ordered_once() {
 #[ignore = "slow"]
 async fn transactions_in_the_log_of_the_leader_only_are_ordered_once() {
     let mut scenario = Scenario::start().await;
+    scenario.wait_until_window_is_open().await;
     let followers = [NEAR_FOLLOWER, FAR_FOLLOWER];
     followers.iter().for_each(|name| scenario.cluster.pause_node(name).unwrap());
     scenario.send_postings().await;
@@ -142,6 +158,7 @@ async fn transactions_in_the_log_of_the_leader_only_are_ordered_once() {
 #[ignore = "slow"]
 async fn transactions_on_a_majority_keep_their_entries() {
     let mut scenario = Scenario::start().await;
+    scenario.wait_until_window_is_open().await;
     let build_delay = |delay_ms| Command::Slow { node: NEAR_FOLLOWER.into(), delay_ms };
     scenario.cluster.pause_node(FAR_FOLLOWER).unwrap();
     scenario.cluster.control_links(&build_delay(5000)).unwrap();

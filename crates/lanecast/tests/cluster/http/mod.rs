@@ -92,26 +92,32 @@ async fn unknown_differs_from_not_recorded() {
     bank.post_json("transactions", &build_transfer("connect", 10, 11, 1), 200).await;
     let nodes = cluster.get_config().nodes.iter().filter(|node| node.roles.contains(&Role::Lane));
     let names: Vec<_> = nodes.map(|node| node.name.clone()).collect();
-    names.iter().for_each(|name| cluster.pause_node(name).unwrap());
 
-    // Only `bank` has a session with a gateway, so only its attempts leave the HTTP node.
     let single = build_transfer("single", 10, 11, 10);
     let batch = json!({"transactions": [build_transfer("batch", 10, 11, 100)]});
     let unsent = build_transfer("unsent", 20, 21, 1);
-    let (single_outcome, batch_outcomes, unsent_outcome) = tokio::join!(
-        bank.post_json("transactions", &single, 504),
-        bank.post_json("batches", &batch, 504),
-        other_bank.post_json("transactions", &unsent, 503),
-    );
-    assert_eq!(single_outcome["status"], "unknown");
-    assert_eq!(batch_outcomes["outcomes"][0]["status"], "unknown");
-    assert_eq!(unsent_outcome["status"], "unavailable");
+    // Each request needs its own outage. An unanswered attempt makes the client suspect its gateways, so a
+    // later request may never be sent, and is then `unavailable`.
+    for (path, body, status_pointer) in
+        [("transactions", &single, "/status"), ("batches", &batch, "/outcomes/0/status")]
+    {
+        names.iter().for_each(|name| cluster.pause_node(name).unwrap());
+        for name in &names {
+            cluster.wait_until_paused(name).await;
+        }
+        // Only `bank` has a session with a gateway, so only its attempts leave the HTTP node.
+        let (sent_outcome, unsent_outcome) = tokio::join!(
+            bank.post_json(path, body, 504),
+            other_bank.post_json("transactions", &unsent, 503),
+        );
+        assert_eq!(sent_outcome.pointer(status_pointer).unwrap(), "unknown");
+        assert_eq!(unsent_outcome["status"], "unavailable");
 
-    names.iter().for_each(|name| cluster.resume_node(name).unwrap());
-    cluster.restart_node(HTTP_NODE).unwrap();
-    cluster.wait_until_ready().await.unwrap();
-    bank.post_json("transactions", &single, 200).await;
-    bank.post_json("batches", &batch, 200).await;
+        names.iter().for_each(|name| cluster.resume_node(name).unwrap());
+        cluster.restart_node(HTTP_NODE).unwrap();
+        cluster.wait_until_ready().await.unwrap();
+        bank.post_json(path, body, 200).await;
+    }
     assert_eq!(bank.get_json("balances?accounts=11", 200).await["balances"][0]["balance"], "111");
     assert_eq!(other_bank.get_json("transactions/unsent", 200).await["status"], "not_seen");
     cluster.verify_order(&[]).await;

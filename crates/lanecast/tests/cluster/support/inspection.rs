@@ -17,6 +17,18 @@ impl TestCluster {
         self.get_config().find_node_by_name(name).unwrap().id
     }
 
+    /// Waits until SIGSTOP has stopped every thread of the node `name`, which takes time on a loaded machine.
+    pub async fn wait_until_paused(&self, name: &str) {
+        let path = format!("/proc/{}/task", self.get_node_pid(name).unwrap());
+        wait_until(&format!("every thread of {name} is stopped"), async || {
+            std::fs::read_dir(&path).unwrap().flatten().all(|thread| {
+                let status = std::fs::read_to_string(thread.path().join("status"));
+                status.is_ok_and(|status| status.contains("State:\tT"))
+            })
+        })
+        .await;
+    }
+
     pub fn get_node_name(&self, id: NodeId) -> String {
         self.get_config().find_node(id).unwrap().name.clone()
     }
