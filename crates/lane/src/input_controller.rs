@@ -189,15 +189,14 @@ impl InputController {
         is_degraded: bool,
     ) -> Option<BTreeMap<LaneId, u64>> {
         let received_bytes_per_s = self.finish_interval(now);
-        let is_any_on_time = followed
-            .iter()
-            .filter_map(|lane| self.connections.get(&lane.leader?.node))
-            .any(|connection| connection.get_queue() <= DEMAND_QUEUE_TARGET);
+        let connections =
+            followed.iter().filter_map(|lane| self.connections.get(&lane.leader?.node));
+        let least_queue = connections.map(Connection::get_queue).min().unwrap_or_default();
         let mut queues = Vec::from_iter(followed.iter().filter_map(|lane| {
             let leader = lane.leader?;
             let connection = self.connections.get(&leader.node)?;
             // One overdue leader may have stopped, and is not yet silent if the failure timeout is long.
-            let duration = match self.is_limiting() || !is_any_on_time {
+            let duration = match self.is_limiting() || 4 * least_queue >= connection.get_queue() {
                 true => connection.get_queue(),
                 false => connection.get_queue().min(connection.last_delay),
             };
