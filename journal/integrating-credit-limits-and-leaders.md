@@ -4,7 +4,7 @@ Each of the three had passed its own scenarios. Together, on `502d1065`, three o
 
 | Showed as | Cause | Fix | Test |
 |---|---|---|---|
-| Seed 6987: no delivery for 2 s after a leader's pause | Earlier faults had raised the failure timeout to 545 ms. A follower took the paused leader's overdue reports for its own queue, limited its input, and so counted as catching up. The two followers then voted for each other. | While another leader is on time, only a report that has arrived starts limits | `leader_that_stops_starts_no_limit` |
+| Seed 6987: no delivery for 2 s after a leader's pause | Earlier faults had raised the failure timeout to 545 ms. A follower took the paused leader's overdue reports for its own queue, limited its input, and so counted as catching up. The two followers then voted for each other. | While another leader has under a quarter of that delay, only a report that has arrived starts limits | `leader_that_stops_starts_no_limit` |
 | Seed 8437: the same after a crash | The timeout was 935 ms, and was forgotten only over 60 s | Gaps above eight times `failure_timeout_ms` are forgotten in 2 s. The five failovers that were logged in 95 s on 96 machines had timeouts of 62 to 102 ms, so that should not affect a fleet. | Only that seed, which passed with this fix |
 | A gap of 2.4 s after the restart of a lane's only follower | The new process limited its input for messages that had waited for its start | No limits in the first 2 s | `new_process_starts_no_limit`, and the scenario |
 | A step of a leader's clock delayed a posting by 276 ms | The step counted as a lateness of an hour, so a healthy leader gave up its lane. A posting that was refused both before and during the transfer reached its fifth backoff. Whether one did depended on its phase. | A lateness of 10 minutes is no sample | `clock_step_of_up_to_a_day_delays_only_until_the_other_clocks_follow` |
@@ -15,5 +15,8 @@ Each of the three had passed its own scenarios. Together, on `502d1065`, three o
 
 Seed 9576 stopped a lane: its new leader lost power in the middle of a move, two more moves of that lane followed, and the node had no proof of its disk. It resembles [the outages after cancelled moves](checks-of-0.4.0.md#30000-new-simulator-seeds), and was not analysed further.
 **It is not fixed.** The changes above alter that seed's course, so it fails only on `502d1065`.
+
+Seed 7553 fails since these changes, and is an expected failure. Two members have disks of 640 ms and no cache. The replicas of their regions advance by under a second of the order in 15 s, although the third member is fast. One replica's trace shows
+about 70 ranges per lane, requested from the two slow members in turn. Inference: a backlog's delivery timeout is shorter than a read, so each is abandoned. Whether 0.4.0 does the same was not tested, and no fix was tried.
 
 Several scenarios of overload pass with their own seed and fail with others: [one in 16](leader-credit.md), and for `node_with_too_little_cpu_gives_up_its_lanes` 6 in 24. Any change of the timing can therefore fail them.
