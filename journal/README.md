@@ -133,6 +133,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [The layout of a fleet, and its latency](fleet-layouts.md)
 - [The full-size run](full-size-run.md)
 - [Where the time goes at full size](time-budget.md)
+- [The same after credit, input limits and the new leader rules](time-budget-after-credit.md)
 - [What failed when credit, input limits and the leader rules met](integrating-credit-limits-and-leaders.md)
 - [Latency on hosts that withhold CPU time](fleet-latency.md)
 - [Starved machines: a model, and which member leads](starved-machines.md)

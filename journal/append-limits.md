@@ -43,9 +43,9 @@ which stops for 30% of the time. "Fair queues" limit the CPU and the egress, wit
 The first second after an onset has a p99 of 0.3 to 1.5 s, and of over 2 s with 9 nodes. In the traces of the first two collapses, lanes pass between the starved nodes, whose votes wait in their own egress queues. The third was not traced.
 
 On one machine of real processes, with 18 lane nodes, 300,000 tx/s and two members of one lane limited to 7 MB/s, three runs acknowledged the whole rate. Their median second's p99 was 228, 216 and **3,913** ms, and that of the onset 3.7 to 4.4 s.
-That build had the two faults below that concern the hold-off and a starved leader's limits.
+That build had the two faults below that concern the hold-off and a starved leader's limits. Without them, [three runs had 152, 194 and 152 ms](time-budget-after-credit.md#one-machine), and an onset of 0.7 to 1.1 s.
 
-On 96 machines at 1.5 million tx/s, with 36 lane nodes, 13 and 14 nodes limited their input in two runs, mostly for 2 to 10 s at a time. Offering 3 million gave 2.70 million, where an earlier fleet gave 1.27.
+On 96 machines at 1.5 million tx/s, with 36 lane nodes, 13 and 14 nodes limited their input in two runs, mostly for 2 to 10 s at a time. Offering 3 million gave 2.70 million, where an earlier fleet gave 1.27. On one fleet, [0.4.0 gave 2.50 and these changes 2.6](time-budget-after-credit.md#more-load).
 That build also had credit per leader, the new lookahead and the new rules for leaders, so **the share of the limits in this is unknown**.
 
 ## What another failure costs

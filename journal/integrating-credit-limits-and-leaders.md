@@ -20,3 +20,14 @@ Seed 7553 fails since these changes, and is an expected failure. Two members hav
 about 70 ranges per lane, requested from the two slow members in turn. Inference: a backlog's delivery timeout is shorter than a read, so each is abandoned. Whether 0.4.0 does the same was not tested, and no fix was tried.
 
 Several scenarios of overload pass with their own seed and fail with others: [one in 16](leader-credit.md), and for `node_with_too_little_cpu_gives_up_its_lanes` 6 in 24. Any change of the timing can therefore fail them.
+
+## Tests that became weaker
+
+Models that had not written the changes reviewed them by reading. These are not as strict as before, and were not restored:
+
+- `overload_of_the_leaders_links_keeps_the_throughput_and_a_short_queue` passed before credit, and is now an expected failure, which never reaches its checks of the p99 and of `unknown`. **That is a regression.** The scenario beside it requires 12.75 MB/s instead of 17.
+- `second_degradation_of_a_node_with_a_slow_link_costs_no_more_than_the_first_time` lifts the link's limit a second into each degradation.
+- Four restore tests require the exact growth of the order, and accept `duplicate` as a status.
+
+`one_fault_of_each_kind_keeps_every_promise_and_is_linearizable` failed once on an overloaded machine, with a generator that was 1.2 s late: it acknowledged 18,000 of 30,000 tx/s and did not drain. A tester also found the new build slower than 0.4.0
+on oversubscribed CPUs, in three of three runs. Neither was isolated.
