@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::account_map::{is_iban, normalize_identifier};
-use crate::fields::Digest;
+use crate::fields::{Digest, compute_digest};
 use crate::transfer::{Payment, add_occurrence, compute_instruction_base, scope_id};
 use crate::{Message, Transfer};
 
@@ -17,8 +17,11 @@ pub(crate) enum ReferenceKind {
     Uetr,
     /// The `TxId`, or the `InstrId` if that is the only reference.
     LocalId,
-    /// The `TxId` and the memo together. It replaces a `TxId` that an unrelated transfer holds.
-    ReusedId,
+    /// The `TxId` and the memo together. These three replace a `TxId` that an unrelated transfer holds, and so connect
+    /// the same transfers as that `TxId` would.
+    ReusedIdAndMemo,
+    ReusedIdAndMessage,
+    ReusedIdAndDate,
     /// `MsgId`, `InstrId` and the content together.
     Instruction,
 }
@@ -36,17 +39,17 @@ pub(crate) enum Relation {
 pub(crate) struct Claim {
     /// The ID of the payment, without its date.
     pub paid_as: String,
-    message_id: String,
+    pub message_id: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tx_id: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub settlement_date: Option<BusinessDate>,
     #[serde(with = "hex")]
-    content: Digest,
+    pub content: Digest,
     #[serde(with = "hex")]
     pub memo: Digest,
     #[serde(skip_serializing_if = "Option::is_none")]
-    instruction: Option<String>,
+    pub instruction: Option<String>,
 }
 
 impl Claim {
@@ -102,13 +105,20 @@ impl Claim {
 
     /// Returns the ID under which the reference of `kind` is claimed, if the transfer has one.
     pub fn build_id(&self, kind: ReferenceKind, has_dated_ids: bool) -> Option<Vec<u8>> {
+        // These are longer than any reference.
+        let format_reused_id =
+            |digest| Some(format!("reused-{}-{}", hex::encode(digest), self.tx_id.as_ref()?));
         let text = match kind {
             ReferenceKind::Uetr => self.find_uetr()?.to_owned(),
             ReferenceKind::LocalId if self.find_uetr().is_some() => self.tx_id.clone()?,
             ReferenceKind::LocalId => self.paid_as.clone(),
-            // These are longer than any reference.
-            ReferenceKind::ReusedId => {
-                format!("reused-{}-{}", hex::encode(self.memo), self.tx_id.as_ref()?)
+            ReferenceKind::ReusedIdAndMemo => format_reused_id(self.memo)?,
+            ReferenceKind::ReusedIdAndMessage => {
+                format_reused_id(compute_digest(&[b"message", self.message_id.as_bytes()]))?
+            }
+            ReferenceKind::ReusedIdAndDate => {
+                let date = self.settlement_date.map(|date| date.to_string()).unwrap_or_default();
+                format_reused_id(compute_digest(&[b"date", date.as_bytes()]))?
             }
             ReferenceKind::Instruction => format!("instruction-{}", self.instruction.as_ref()?),
         };

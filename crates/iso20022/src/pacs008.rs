@@ -47,6 +47,10 @@ pub struct Message {
     pub has_dated_ids: bool,
     /// That of `--encoding`, which release 0.4.0 applied whatever the message declared.
     pub(crate) named_encoding: Option<&'static Encoding>,
+    /// How many transfers have each `InstrId` and content.
+    pub(crate) instruction_counts: HashMap<Digest, u32>,
+    /// The text of each `UETR` that has both capitals and lowercase letters, by its lowercase form.
+    pub(crate) mixed_case_uetrs: HashMap<Box<str>, Box<str>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,8 +70,6 @@ struct MessageReader<'a> {
     namespace: Option<String>,
     /// The line of the envelope's open element, if that is `CpyDplct`.
     copy_line_number: Option<u64>,
-    /// How many transfers have each `InstrId` and content.
-    instruction_counts: HashMap<Digest, u32>,
     section: Section,
     /// The open elements within `section`, and the length of `path` before each.
     path: String,
@@ -97,10 +99,11 @@ impl Message {
                 today,
                 has_dated_ids,
                 named_encoding: encoding,
+                instruction_counts: HashMap::new(),
+                mixed_case_uetrs: HashMap::new(),
             },
             namespace: None,
             copy_line_number: None,
-            instruction_counts: HashMap::new(),
             section: Section::Envelope,
             path: String::new(),
             path_lengths: Vec::new(),
@@ -330,7 +333,8 @@ impl MessageReader<'_> {
                     group_header,
                     today: self.message.today,
                     has_dated_ids: self.message.has_dated_ids,
-                    instruction_counts: &mut self.instruction_counts,
+                    instruction_counts: &mut self.message.instruction_counts,
+                    mixed_case_uetrs: &mut self.message.mixed_case_uetrs,
                 };
                 self.message.transfers.push(context.build_transfer(self.line_number, &fields));
             }

@@ -133,6 +133,7 @@ pub(crate) struct TransferContext<'a> {
     pub today: BusinessDate,
     pub has_dated_ids: bool,
     pub instruction_counts: &'a mut HashMap<Digest, u32>,
+    pub mixed_case_uetrs: &'a mut HashMap<Box<str>, Box<str>>,
 }
 
 impl TransferContext<'_> {
@@ -154,6 +155,12 @@ impl TransferContext<'_> {
             transaction_id: read_reference("PmtId/TxId", is_reference, form),
             uetr: read_reference("PmtId/UETR", is_uetr, "a version 4 UUID"),
         };
+        if let Some((uetr, text)) = references.uetr.as_ref().zip(fields.find_text("PmtId/UETR"))
+            && **uetr != *text
+            && text.contains(|character: char| character.is_ascii_lowercase())
+        {
+            self.mixed_case_uetrs.insert(uetr.clone(), text.into());
+        }
         let mut errors = Vec::from_iter(error);
         let payment = self.build_payment(&references, fields, &mut errors);
         let payment = payment.map_err(|error| errors.push(error)).ok();

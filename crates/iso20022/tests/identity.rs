@@ -16,12 +16,40 @@ use rand::{RngExt, SeedableRng};
 const ACCOUNTS: &str =
     "identifier,account,currency\nAAAADEFF,10,EUR\nBBBBFRPP,20,EUR\nCCCCITMM,30,EUR\n";
 
-/// Reads a message with one transfer. Each word of `version` is a letter and a value: `I`, `T` and `U` for
+/// Reads a message with one transfer, or with those that ` + ` separates. Each word of `version` is a letter and a value: `I`, `T` and `U` for
 /// references, `M` for `MsgId` (verbatim if it has a hyphen),
 /// `D` for the settlement date in days from 2026-01-01, `A` for the amount, `S` for the
 /// ultimate creditor, `B` for another creditor agent, and `C` for the account that the map gives the usual one.
 fn read_version(version: &str, has_dated_ids: bool) -> Message {
-    let find_value = |letter| version.split(' ').find_map(|word| word.strip_prefix(letter));
+    let find_value = |letter| find_word_value(version, letter);
+    let first_date: BusinessDate = "2026-01-01".parse().unwrap();
+    let text = format!(
+        "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08\"><FIToFICstmrCdtTrf><GrpHdr>\
+         <MsgId>{}</MsgId><NbOfTxs>{}</NbOfTxs><IntrBkSttlmDt>{}</IntrBkSttlmDt></GrpHdr>{}\
+         </FIToFICstmrCdtTrf></Document>",
+        match find_value('M').unwrap_or("1") {
+            text if text.contains('-') => text.to_owned(),
+            number => format!("file-{number}"),
+        },
+        version.split(" + ").count(),
+        BusinessDate(first_date.0 + find_value('D').map_or(0, |days| days.parse().unwrap())),
+        String::from_iter(version.split(" + ").map(format_transfer)),
+    );
+    let accounts = ACCOUNTS.replace("20", find_value('C').unwrap_or("20"));
+    let map = AccountMap::read_csv(accounts.as_bytes(), &Default::default()).unwrap();
+    let today = BusinessDate(first_date.0 + 400);
+    let options = ReadOptions { map: &map, encoding: None, file_bytes: None, today, has_dated_ids };
+    let message = Message::read_xml(text.as_bytes(), options).unwrap();
+    assert_eq!(message.list_errors().next(), None);
+    message
+}
+
+fn find_word_value(version: &str, letter: char) -> Option<&str> {
+    version.split(' ').find_map(|word| word.strip_prefix(letter))
+}
+
+fn format_transfer(version: &str) -> String {
+    let find_value = |letter| find_word_value(version, letter);
     let format_element =
         |name, value: Option<String>| value.map(|value| format!("<{name}>{value}</{name}>"));
     let references = [
@@ -32,31 +60,16 @@ fn read_version(version: &str, has_dated_ids: bool) -> Message {
             find_value('U').map(|value| format!("3f2b8c1e-5a47-4d09-9b6e-{value:0>12}")),
         ),
     ];
-    let first_date: BusinessDate = "2026-01-01".parse().unwrap();
-    let text = format!(
-        "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08\"><FIToFICstmrCdtTrf><GrpHdr>\
-         <MsgId>{}</MsgId><NbOfTxs>1</NbOfTxs><IntrBkSttlmDt>{}</IntrBkSttlmDt></GrpHdr><CdtTrfTxInf>\
-         <PmtId>{}</PmtId><IntrBkSttlmAmt Ccy=\"EUR\">{}</IntrBkSttlmAmt>\
+    format!(
+        "<CdtTrfTxInf><PmtId>{}</PmtId><IntrBkSttlmAmt Ccy=\"EUR\">{}</IntrBkSttlmAmt>\
          <DbtrAgt><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></DbtrAgt>\
          <CdtrAgt><FinInstnId><BICFI>{}</BICFI></FinInstnId></CdtrAgt><UltmtCdtr><Nm>Shop {}</Nm></UltmtCdtr>\
-         </CdtTrfTxInf></FIToFICstmrCdtTrf></Document>",
-        match find_value('M').unwrap_or("1") {
-            text if text.contains('-') => text.to_owned(),
-            number => format!("file-{number}"),
-        },
-        BusinessDate(first_date.0 + find_value('D').map_or(0, |days| days.parse().unwrap())),
+         </CdtTrfTxInf>",
         String::from_iter(references.into_iter().flatten()),
         find_value('A').unwrap_or("1"),
         find_value('B').map_or("BBBBFRPP", |_| "CCCCITMM"),
         find_value('S').unwrap_or("1"),
-    );
-    let accounts = ACCOUNTS.replace("20", find_value('C').unwrap_or("20"));
-    let map = AccountMap::read_csv(accounts.as_bytes(), &Default::default()).unwrap();
-    let today = BusinessDate(first_date.0 + 400);
-    let options = ReadOptions { map: &map, encoding: None, file_bytes: None, today, has_dated_ids };
-    let message = Message::read_xml(text.as_bytes(), options).unwrap();
-    assert_eq!(message.list_errors().next(), None);
-    message
+    )
 }
 
 #[derive(Default)]
@@ -113,10 +126,12 @@ impl ModelOrder {
         self.postings.borrow().iter().filter(|posting| is_transfer(posting)).cloned().collect()
     }
 
-    /// Does what `lanecast submit` does, and returns the `TxSts`.
+    /// Does what `lanecast submit` does, for the transfer with the index of the word `X`, or else the first, and returns
+    /// the `TxSts`.
     async fn submit_version(&self, version: &str, has_dated_ids: bool) -> &'static str {
         let (message, mut order) = (read_version(version, has_dated_ids), self);
-        let transfer = &message.transfers[0];
+        let index = find_word_value(version, 'X').map_or(0, |index| index.parse().unwrap());
+        let transfer = &message.transfers[index];
         for mode in [ResolutionMode::Claim, ResolutionMode::Finalize] {
             match resolve_transfers(&mut order, &message, &[transfer], mode)
                 .await
@@ -261,7 +276,77 @@ fn another_payment_is_paid_or_refused_but_never_shares_a_settlement() {
     ] {
         ModelOrder::default().check_steps(steps, false, payment_count);
     }
-    ModelOrder::default().check_steps("T1 ACSC, T1 D1 ACSC", true, 2);
+    ModelOrder::default().check_steps("T1 ACSC, T1 M2 D1 ACSC, T1 D2 A2 ACSC", true, 3);
+}
+
+#[test]
+fn a_reused_tx_id_connects_the_same_versions_as_on_its_first_day() {
+    for resend in ["T1 U3 M2 D9 A3", "T1 M2 D9 A3", "T1 U3 M3 D9 A3", "T1 U3 M2 D10 A3"] {
+        for first_use in ["T1 U1", "T9 U1"] {
+            let steps = format!("{first_use} ACSC, T1 U2 M2 D9 A2 ACSC, {resend} RJCT");
+            ModelOrder::default().check_steps(&steps, false, 2);
+        }
+    }
+    let steps = "T1 U1 ACSC, T1 U2 M2 D9 A2 ACSC, T1 U3 M3 D10 A3 ACSC";
+    ModelOrder::default().check_steps(steps, false, 3);
+    for seed in 0..500 {
+        let order = ModelOrder::default();
+        order.check_steps("T1 U1 ACSC", false, 1);
+        let mut statuses = submit_concurrently(&order, ["T1 U2 M2 D9 A2", "T1 U3 M2 D9 A3"], seed);
+        statuses.sort_unstable();
+        assert_eq!((statuses, order.list_payments().len()), (vec!["ACSC", "RJCT"], 2), "{seed}");
+    }
+}
+
+#[test]
+fn a_cancelled_tx_id_stops_its_next_use_and_keeps_the_earlier_one() {
+    let order = ModelOrder::default();
+    order.check_steps("T1 U1 ACSC", false, 1);
+    order.cancel_id("pay-1");
+    order.check_steps("T1 U2 M2 D9 A2 RJCT, U2 M2 D9 A2 RJCT, T1 U1 ACSC", false, 1);
+    assert!(order.has_marker(Marker::Description, "pay-1"));
+}
+
+#[test]
+fn a_uetr_that_was_cancelled_in_another_letter_case_is_never_paid() {
+    for (id, steps) in [
+        ("3F2B8C1E-5A47-4D09-9B6E-0000000000AB", "Uab RJCT, UAB RJCT"),
+        ("3f2b8c1e-5a47-4d09-9b6e-0000000000aB", "UaB RJCT, Uab RJCT"),
+    ] {
+        let order = ModelOrder::default();
+        order.cancel_id(id);
+        order.check_steps(steps, false, 0);
+        assert!(order.has_marker(Marker::Release, id), "{steps}");
+    }
+}
+
+#[test]
+fn a_dated_message_that_is_resent_with_another_date_is_not_paid_again() {
+    for steps in [
+        "T1 ACSC, T1 D1 PDNG, T1 U1 D31 PDNG",
+        "I1 D9 ACSC, I1 PDNG",
+        "I1 T1 U1 ACSC, I1 U2 D1 PDNG, T1 U3 D2 PDNG",
+        "T1 Mpay-1 ACSC, T1 Mpay-1 D1 PDNG",
+        "I1 U1 Minstruction-1 ACSC, I1 U2 Minstruction-1 D1 PDNG",
+    ] {
+        ModelOrder::default().check_steps(steps, true, 1);
+    }
+    ModelOrder::default().check_steps("I1 T1 ACSC, I1 T2 D1 ACSC", true, 2);
+}
+
+/// One of the equal transfers is cancelled, so the two have different statuses.
+#[test]
+fn a_resend_gets_no_status_of_an_equal_transfer_of_its_message() {
+    for (cancelled, [first, second]) in [(1, ["RJCT", "ACSC"]), (2, ["ACSC", "RJCT"])] {
+        let order = ModelOrder::default();
+        order.cancel_id(&format!("3f2b8c1e-5a47-4d09-9b6e-00000000000{cancelled}"));
+        let steps = format!(
+            "I1 U1 + I1 U2 {first}, I1 U1 + I1 U2 X1 {second}, I1 U2 {second}, I1 U2 + I1 U1 {second}, \
+             I1 U2 + I1 U1 X1 {first}, I1 U3 PDNG, I1 U4 + I1 U5 {first}, I1 U4 + I1 U5 X1 {second}"
+        );
+        order.check_steps(&steps, false, 1);
+    }
+    ModelOrder::default().check_steps("I1 U2 ACSC, I1 U1 + I1 U2 PDNG", false, 1);
 }
 
 #[test]

@@ -32,6 +32,21 @@ struct Step {
     holder: Option<(Position, bool)>,
 }
 
+/// The index of a search, and its `TxId` that an unrelated transfer holds.
+type ReusedId = (usize, Option<String>);
+
+impl Search<'_> {
+    fn get_claim(&self, is_own: bool) -> &Claim {
+        if is_own { &self.own } else { &self.original }
+    }
+
+    /// Returns whether it has met a version that had another `InstrId` or index in the same message. The holder of its
+    /// own instruction may then be an equal transfer of that message.
+    fn has_other_instruction(&self) -> bool {
+        self.original.message_id == self.own.message_id && self.original.instruction.is_some()
+    }
+}
+
 impl<O: Order> Resolver<'_, O> {
     pub(super) async fn follow_claims(
         &mut self,
@@ -43,37 +58,58 @@ impl<O: Order> Resolver<'_, O> {
             for is_own in [false, true] {
                 let mut steps = Vec::new();
                 for (search_index, search) in searches.iter_mut().enumerate() {
-                    if search.refusal.is_some() || search.find_blocker().is_some() {
+                    if !search.is_payable() {
                         continue;
                     }
                     search.reached_kind = kind;
                     if is_own && Rc::ptr_eq(&search.own, &search.original) {
                         continue;
                     }
-                    let claim = if is_own { &search.own } else { &search.original };
-                    let id = claim.build_id(kind, has_dated_ids);
+                    let id = search.get_claim(is_own).build_id(kind, has_dated_ids);
                     if std::mem::replace(&mut original_ids[search_index], id.clone()) != id {
                         steps.extend(id.map(|id| Step { search_index, id, is_own, holder: None }));
                     }
                 }
                 if !steps.is_empty() {
-                    let reused_steps = self.run_steps(searches, steps, kind).await?;
-                    if !reused_steps.is_empty() {
-                        self.run_steps(searches, reused_steps, ReferenceKind::ReusedId).await?;
-                    }
+                    let reused_ids = self.run_steps(searches, steps, kind).await?;
+                    self.follow_reused_ids(searches, &reused_ids).await?;
                 }
+            }
+        }
+        self.check_equal_transfers(searches).await
+    }
+
+    async fn follow_reused_ids(
+        &mut self,
+        searches: &mut [Search<'_>],
+        reused_ids: &[ReusedId],
+    ) -> Result<(), String> {
+        for kind in [
+            ReferenceKind::ReusedIdAndMemo,
+            ReferenceKind::ReusedIdAndMessage,
+            ReferenceKind::ReusedIdAndDate,
+        ] {
+            let steps = Vec::from_iter(reused_ids.iter().filter_map(|(search_index, tx_id)| {
+                let search = Some(&searches[*search_index]).filter(|search| search.is_payable())?;
+                let is_own = search.original.tx_id != *tx_id;
+                let claim = Some(search.get_claim(is_own)).filter(|claim| claim.tx_id == *tx_id)?;
+                let id = claim.build_id(kind, self.message.has_dated_ids)?;
+                Some(Step { search_index: *search_index, id, is_own, holder: None })
+            }));
+            if !steps.is_empty() {
+                self.run_steps(searches, steps, kind).await?;
             }
         }
         Ok(())
     }
 
-    /// Returns the steps that replace those whose `TxId` an unrelated transfer holds.
+    /// Returns the `TxId`s that unrelated transfers hold.
     async fn run_steps(
         &mut self,
         searches: &mut [Search<'_>],
         mut steps: Vec<Step>,
         kind: ReferenceKind,
-    ) -> Result<Vec<Step>, String> {
+    ) -> Result<Vec<ReusedId>, String> {
         let has_periods = kind == ReferenceKind::Uetr && self.message.has_dated_ids;
         let is_read_only = |step: &mut Step| {
             let search = &searches[step.search_index];
@@ -100,7 +136,7 @@ impl<O: Order> Resolver<'_, O> {
         let holders = steps.iter().filter_map(|step| step.holder);
         let positions = holders.filter(|&(_, is_original)| !is_original).map(|holder| holder.0);
         let payloads = self.order.read_payloads(&positions.collect()).await?;
-        let mut reused_steps = Vec::new();
+        let mut reused_ids = Vec::new();
         for step in steps {
             let (search, Some((position, is_original))) =
                 (&mut searches[step.search_index], step.holder)
@@ -113,7 +149,14 @@ impl<O: Order> Resolver<'_, O> {
                     payloads.get(&position).and_then(|payload| Claim::decode(payload)).map(Rc::new)
                 }
             };
-            let claimant = if step.is_own { &search.own } else { &search.original };
+            if kind == ReferenceKind::Instruction
+                && step.is_own
+                && search.has_other_instruction()
+                && claim.as_ref() != Some(&search.original)
+            {
+                continue;
+            }
+            let claimant = search.get_claim(step.is_own);
             let relation = match &claim {
                 Some(claim) if *claim == search.original => Some(Relation::Same),
                 Some(claim) => claimant.compare_with_holder(claim, kind),
@@ -121,8 +164,7 @@ impl<O: Order> Resolver<'_, O> {
             };
             let Some(relation) = relation else {
                 if kind == ReferenceKind::LocalId {
-                    let id = claimant.build_id(ReferenceKind::ReusedId, self.message.has_dated_ids);
-                    reused_steps.extend(id.map(|id| Step { id, holder: None, ..step }));
+                    reused_ids.push((step.search_index, claimant.tx_id.clone()));
                     search.has_reused_id = true;
                 }
                 continue;
@@ -135,11 +177,13 @@ impl<O: Order> Resolver<'_, O> {
                 continue;
             }
             if let (Relation::Same, Some(claim)) = (relation, &claim) {
+                search.is_matched_by_instruction |=
+                    kind == ReferenceKind::Instruction && claim.paid_as != search.original.paid_as;
                 search.original.clone_from(claim);
             }
             search.holders.push(Holder { position, claim, relation });
         }
-        Ok(reused_steps)
+        Ok(reused_ids)
     }
 
     /// Removes the steps whose claims are refused.

@@ -3,11 +3,14 @@
 //! `claims` makes all versions of a transfer agree on that ID. `payments` then reads what the order has under it, and
 //! under the IDs that release 0.4.0 or a cancellation may have used, which wrote no claims. `unclaimed` finds the versions
 //! that none of these IDs leads to, and `markers` records the references that have no claim. `admission` runs first, and
-//! keeps a version that cannot be paid from claiming its references.
+//! keeps a version that cannot be paid from claiming its references. `equal_transfers` and `other_dates` find the versions
+//! that may or may not be resends.
 
 mod admission;
 mod claims;
+mod equal_transfers;
 mod markers;
+mod other_dates;
 mod payments;
 mod unclaimed;
 
@@ -102,7 +105,7 @@ struct Search<'a> {
     has_reused_id: bool,
     /// The position of the marker of its `InstrId`, if that was the only reference of just one of the two transfers.
     rival_marker: Option<Position>,
-    /// Why it may be a version of a payment of release 0.4.0.
+    /// Why it may be a version of a payment to which no claim leads for certain.
     doubt: Option<String>,
     /// Whether `doubt` keeps it from being paid.
     is_held_back: bool,
@@ -112,6 +115,8 @@ struct Search<'a> {
     has_instruction_claim: bool,
     /// Whether an unrelated transfer holds the `InstrId` that is its only reference.
     has_reused_instruction_id: bool,
+    /// Whether only `MsgId`, `InstrId` and the content have led to `original`.
+    is_matched_by_instruction: bool,
     /// The status of a claim that the cluster has refused.
     refusal: Option<SubmitStatus>,
 }
@@ -119,6 +124,10 @@ struct Search<'a> {
 impl Search<'_> {
     fn has_only_instruction_id(&self) -> bool {
         self.original.has_only_instruction_id()
+    }
+
+    fn is_payable(&self) -> bool {
+        self.refusal.is_none() && self.find_blocker().is_none()
     }
 
     fn find_blocker(&self) -> Option<&Holder> {
@@ -156,6 +165,7 @@ pub async fn resolve_transfers(
             has_marked_instruction_id: false,
             has_instruction_claim: false,
             has_reused_instruction_id: false,
+            is_matched_by_instruction: false,
             refusal: None,
         })
     }));

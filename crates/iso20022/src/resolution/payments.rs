@@ -7,12 +7,12 @@ use lanecast_postings::QuotedId;
 use lanecast_protocol::{IdStatus, Position, Refusal, ResultCode, SubmitStatus};
 
 use super::{Holder, Order, Resolution, ResolutionMode, Resolver, Search};
-use crate::TransferOutcome;
 use crate::claim::{ReferenceKind, Relation, decode_again};
+use crate::{Message, TransferOutcome};
 
 /// A dated `UETR` or an `InstrId` without a claim is searched this many days before and after its settlement date.
 const UNCLAIMED_DAY_COUNT: u16 = 7;
-const NEW_REFERENCES_ADVICE: &str =
+pub(super) const NEW_REFERENCES_ADVICE: &str =
     "if this is another payment, send it with a new TxId, UETR and InstrId";
 
 /// An ordered transaction that may be the payment of a search.
@@ -35,7 +35,8 @@ impl Candidate {
 
 impl Search<'_> {
     /// Returns the other IDs under which a version without claims may have been ordered, each with `is_reusable`.
-    fn list_aliases(&self, has_dated_ids: bool, today: BusinessDate) -> Vec<(Vec<u8>, bool)> {
+    fn list_aliases(&self, message: &Message) -> Vec<(Vec<u8>, bool)> {
+        let (has_dated_ids, today) = (message.has_dated_ids, message.today);
         let (own, mut aliases) = (&self.own, Vec::new());
         if self.reached_kind > ReferenceKind::Uetr {
             for claim in [own, &self.original] {
@@ -53,6 +54,12 @@ impl Search<'_> {
             let instruction_id = (self.transfer.references.instruction_id.as_deref())
                 .filter(|&text| text != own.paid_as && Some(text) != own.tx_id.as_deref());
             aliases.extend(instruction_id.map(|text| (own.scope_id(text, has_dated_ids), true)));
+        }
+        if let Some(uetr) = own.find_uetr() {
+            let capitals = Some(uetr.to_ascii_uppercase()).filter(|text| text != uetr);
+            let written = message.mixed_case_uetrs.get(uetr).map(|text| &**text);
+            let spellings = capitals.as_deref().into_iter().chain(written);
+            aliases.extend(spellings.map(|text| (own.scope_id(text, has_dated_ids), false)));
         }
         if let (true, Some(uetr), Some(date)) =
             (has_dated_ids, own.find_uetr(), own.settlement_date)
@@ -228,13 +235,11 @@ impl<O: Order> Resolver<'_, O> {
         searches: &[&Search<'_>],
         mode: ResolutionMode,
     ) -> Result<Vec<Resolution>, String> {
-        let (has_dated_ids, today) = (self.message.has_dated_ids, self.message.today);
+        let (message, has_dated_ids) = (self.message, self.message.has_dated_ids);
         let mut doubts = self.find_doubts(searches).await?;
         let mut candidates = Vec::from_iter(searches.iter().map(|_| Vec::new()));
-        self.add_candidates(searches, &mut candidates, |_, search, _| {
-            search.list_aliases(has_dated_ids, today)
-        })
-        .await?;
+        self.add_candidates(searches, &mut candidates, |_, search, _| search.list_aliases(message))
+            .await?;
         self.adopt_cancelled_instructions(searches, &mut candidates).await?;
         let is_original =
             |search: &Search<'_>| search.own == search.original && search.find_blocker().is_none();
@@ -306,7 +311,6 @@ impl<O: Order> Resolver<'_, O> {
                     candidate.is_reusable
                         && candidate.is_cancelled(None)
                         && instruction_id.map(str::as_bytes) == Some(text)
-                        && search.own.tx_id.as_deref() != instruction_id
                 })
             }));
         let ids = Vec::from_iter(
@@ -340,6 +344,12 @@ impl<O: Order> Resolver<'_, O> {
         for ((id, (index, is_reusable)), status) in ids.into_iter().zip(owners).zip(statuses) {
             expired_indexes.extend((status == IdStatus::Expired).then_some(index));
             let IdStatus::Final { position, result, time } = status else { continue };
+            // Nothing tells which use of a `TxId` its cancellation has meant, so it stops each later one.
+            let Search { own, original, .. } = searches[index];
+            let text = str::from_utf8(BusinessDate::split_id(&id).1).ok();
+            let is_cancelled_tx_id = result == Some(Rejection::Cancelled.into())
+                && [own, original].iter().any(|claim| claim.tx_id.as_deref() == text);
+            let is_reusable = is_reusable && !is_cancelled_tx_id;
             // Under a reusable ID, only a recent transaction may be an earlier version.
             let is_earlier_payment =
                 (time.zip(searches[index].own.settlement_date)).is_some_and(|(time, date)| {

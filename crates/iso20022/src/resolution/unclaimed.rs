@@ -31,10 +31,6 @@ pub type LegKey = (AccountId, AccountId, u64);
 pub(super) type Doubts = BTreeMap<usize, String>;
 
 impl Search<'_> {
-    fn is_payable(&self) -> bool {
-        self.refusal.is_none() && self.find_blocker().is_none()
-    }
-
     /// Returns whether an equal transfer that release 0.4.0 has paid under `id` may have had one of its references
     /// beside that ID. `claim` is a later version of that transfer, which may have lost some of them.
     fn may_be_paid_as(&self, id: &[u8], claim: Option<&Claim>) -> bool {
@@ -57,6 +53,7 @@ impl<O: Order> Resolver<'_, O> {
         let mut doubts = Doubts::from_iter(
             doubts.filter_map(|(index, search)| Some((index, search.doubt.clone()?))),
         );
+        doubts.extend(self.find_versions_of_other_dates(searches).await?);
         for (index, position) in self.find_rival_markers(searches).await? {
             let doubt = format!(
                 "it has only an InstrId, which a transfer with a UETR or TxId had at position {position}, and may \

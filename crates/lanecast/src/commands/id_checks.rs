@@ -58,6 +58,9 @@ pub fn describe_similar_ids(checked: &CheckedIds) -> RowRefusals {
     let refusals = checked.similar_ids.iter().map(|(&index, similar_id)| {
         let advice = match similar_id.owner {
             Some(_) => "name the client with --client, or pass --exact-ids",
+            None if similar_id.is_claim => {
+                "if the payment in doubt is no pacs.008 transfer, pass --exact-ids"
+            }
             None => "if that is another payment, pass --exact-ids",
         };
         (index, format!("{similar_id}; {advice}"))

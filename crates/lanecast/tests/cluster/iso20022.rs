@@ -108,15 +108,22 @@ async fn dated_ids_are_scoped_by_the_settlement_date() {
     let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
     fs::write(directory.path().join("accounts.csv"), ACCOUNTS).unwrap();
     run_command(&mut cluster.build_command("set-id-policy business-date 1"), 0).await;
-    let submit_file = async |date: &str, flag: &str, exit_code| {
-        fs::write(directory.path().join("a.xml"), PAYMENTS.replace("2026-03-31", date)).unwrap();
+    let submit_file = async |message_id: &str, date: &str, flag: &str, exit_code| {
+        let message = PAYMENTS.replace("2026-03-31", date).replace("file-1", message_id);
+        fs::write(directory.path().join("a.xml"), message).unwrap();
         let arguments = format!("submit a.xml --client bank-1 --account-map accounts.csv {flag}");
         run_command(cluster.build_command(&arguments).current_dir(&directory), exit_code).await.0
     };
-    for date in ["2026-03-30", "2026-03-31", "2026-03-31"] {
-        assert_eq!(find_texts(&submit_file(date, "--dated-ids", 0).await, "TxSts")[0], "ACSC");
+    for (message_id, date, expected, exit_code) in [
+        ("file-1", "2026-03-30", "ACSC", 0),
+        ("file-2", "2026-03-31", "ACSC", 0),
+        ("file-2", "2026-03-31", "ACSC", 0),
+        ("file-2", "2026-04-01", "PDNG", 1),
+    ] {
+        let report = submit_file(message_id, date, "--dated-ids", exit_code).await;
+        assert_eq!(find_texts(&report, "TxSts")[0], expected, "{report}");
     }
-    let report = submit_file("2026-03-31", "", 1).await;
+    let report = submit_file("file-2", "2026-03-31", "", 1).await;
     assert_eq!(find_texts(&report, "TxSts"), ["PDNG", "PDNG"]);
     assert!(find_texts(&report, "AddtlInf")[0].contains("date"), "{report}");
     let mut command =

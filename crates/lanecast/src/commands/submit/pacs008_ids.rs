@@ -42,7 +42,7 @@ pub async fn resolve_payment_ids(
             (message.transfers.iter().zip(&mut resolutions))
                 .filter(|(_, resolution)| match resolution {
                     Some(Resolution::Decided(outcome)) => outcome.status == SubmitStatus::Unknown,
-                    resolution => matches!(resolution, Some(Resolution::Open { .. })),
+                    resolution => resolution.is_some(),
                 })
                 .unzip();
         let claimed = resolve_transfers(&transfers, ResolutionMode::Claim).await?;

@@ -96,6 +96,13 @@ async fn settled_transfer_stays_settled_and_is_not_paid_again() {
     }
     let (row, _) = run_client("lookup 5f2b8c1e-5a47-4d09-9b6e-7c1d2e8f4a30", 0).await;
     assert!(row.contains("cancelled"), "{row}");
+    // A file's cancellation covers the other references of a transfer whose ID is already cancelled.
+    run_client("cancel 6f2b8c1e-5a47-4d09-9b6e-7c1d2e8f4a30", 0).await;
+    let message = PAYMENTS.replace("<UETR>3f2b", "<TxId>pay-5</TxId><UETR>6f2b");
+    write_file("d.xml", &message);
+    run_client("cancel --file d.xml --account-map a.csv", 0).await;
+    let (report, _) = submit_message(&message.replace("6f2b", "9f2b"), ACCOUNTS, "", 1).await;
+    assert!(find_texts(&report, "AddtlInf")[0].contains("was cancelled"), "{report}");
 
     let order = cluster.verify_order_with_rules(&[], find_claim_result).await;
     assert!(
