@@ -23,11 +23,14 @@ pub fn list_single_points_of_failure(config: &ClusterConfig) -> Vec<String> {
     }
     descriptions.extend(list_result_outages(config));
     let full_replicas = Vec::from_iter(config.nodes.iter().filter(|node| node.is_full_replica()));
-    if let [NodeConfig { name, .. }] = full_replicas[..]
-        && config.nodes.iter().any(|node| node.apply_only)
-    {
-        descriptions
-            .push(format!("{name}: is the only full replica, which tails and exports need"));
+    if config.nodes.iter().any(|node| node.apply_only) {
+        descriptions.extend(match full_replicas[..] {
+            [] => Some("tails and exports: need a full replica, and none remains".to_owned()),
+            [NodeConfig { name, .. }] => {
+                Some(format!("{name}: is the only full replica, which tails and exports need"))
+            }
+            _ => None,
+        });
     }
     descriptions
 }

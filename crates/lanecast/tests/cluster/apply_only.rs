@@ -12,10 +12,10 @@ use lanecast_testbed::workload::Topology;
 use crate::archive::{build_retention, trim_first_positions, wait_until_archived};
 use crate::support::*;
 
-const FULL_REPLICAS: [&str; 2] = ["replica-east-1", "replica-east-2"];
+pub const FULL_REPLICAS: [&str; 2] = ["replica-east-1", "replica-east-2"];
 
 /// The four apply-only replicas forward to each other.
-fn build_mixed_topology() -> Topology {
+pub fn build_mixed_topology() -> Topology {
     Topology {
         regions: vec!["east".to_owned()],
         lane_count: 4,
@@ -94,6 +94,14 @@ async fn results_need_no_full_replica_and_readers_find_one() {
     let reader = open_reader_with_deadline(&cluster, &apply_only_names, Duration::from_secs(10));
     let error = reader.tail(Position(0)).receive().await.unwrap_err();
     assert!(error.to_string().contains("apply_only = true"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn last_running_full_replica_is_not_removed() {
+    let mut cluster = TestCluster::start_with_topology(build_mixed_topology()).await;
+    cluster.kill_node(FULL_REPLICAS[0]).unwrap();
+    let arguments = format!("node remove {}", FULL_REPLICAS[1]);
+    cluster.assert_refused_operation(&arguments, "need a full replica, and none remains").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
