@@ -10,12 +10,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use generator::{CLIENT_COUNT, Generator};
 use lanecast_client::Tail;
-use lanecast_ledger::{AccountId, HoldId, Operation, StatementQuery, get_result_name};
+use lanecast_ledger::{
+    AccountId, HoldId, Leg, Operation, PAYLOAD_SPLIT, StatementQuery, get_result_name,
+};
 use lanecast_postings::{Record, Value};
+use lanecast_protocol::limits::{PAYLOAD_BYTES_MAX, TRANSACTION_ID_BYTES_MAX};
 use lanecast_protocol::{HistoryPolicy, Position};
 use lanecast_testbed::workload::Topology;
 use specification::Model;
 
+use crate::apply_only::{FULL_REPLICAS, build_mixed_topology};
 use crate::archive::build_retention;
 use crate::archive_restore::{archive_whole_order, start_stopped_nodes, wipe_all_nodes};
 use crate::support::*;
@@ -39,6 +43,33 @@ struct Replay {
 }
 
 impl Replay {
+    fn start(cluster: &TestCluster) -> Replay {
+        Replay {
+            tail: cluster.open_reader(OPERATOR).tail(Position(0)),
+            model: Model {
+                has_version_2: true,
+                has_version_3: true,
+                time_ms: 1 << 40,
+                ..Model::default()
+            },
+            results: Vec::new(),
+            statements: BTreeMap::new(),
+            visible_positions: BTreeMap::new(),
+        }
+    }
+
+    async fn compare_calls(&mut self, cluster: &TestCluster, calls: &[Call]) {
+        self.read_to_head(cluster).await;
+        assert_all_acknowledged(calls);
+        for call in calls {
+            let (posting, name) = &self.results[call.status.get_position().unwrap().0 as usize];
+            assert_eq!(
+                (&posting.id, Some(*name)),
+                (&call.posting.id, call.result.map(get_result_name))
+            );
+        }
+    }
+
     async fn read_to_head(&mut self, cluster: &TestCluster) {
         let head = cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
         while self.tail.get_next_position() < head {
@@ -96,18 +127,7 @@ impl Replay {
 /// Returns once no hold is open. `command` runs while some are.
 async fn run_operations(cluster: &mut TestCluster, command: &str) -> Replay {
     cluster.wait_until_ready().await.unwrap();
-    let mut replay = Replay {
-        tail: cluster.open_reader(OPERATOR).tail(Position(0)),
-        model: Model {
-            has_version_2: true,
-            has_version_3: true,
-            time_ms: 1 << 40,
-            ..Model::default()
-        },
-        results: Vec::new(),
-        statements: BTreeMap::new(),
-        visible_positions: BTreeMap::new(),
-    };
+    let mut replay = Replay::start(cluster);
     let mut generator = Generator::new(0, TIMEOUT_MS_MAX);
     for round in 0..ROUND_COUNT {
         // The calls of a round are concurrent, so their order differs from this forecast.
@@ -126,15 +146,7 @@ async fn run_operations(cluster: &mut TestCluster, command: &str) -> Replay {
         if round % 12 == 10 {
             run_command(&mut cluster.build_command(command), 0).await;
         }
-        replay.read_to_head(cluster).await;
-        assert_all_acknowledged(&calls);
-        for call in calls {
-            let (posting, name) = &replay.results[call.status.get_position().unwrap().0 as usize];
-            assert_eq!(
-                (&posting.id, Some(*name)),
-                (&call.posting.id, call.result.map(get_result_name))
-            );
-        }
+        replay.compare_calls(cluster, &calls).await;
     }
     // The operator voids the holds with a changed or maximal timeout. The idle cluster expires the rest.
     let horizon_ms = replay.model.time_ms + u64::from(TIMEOUT_MS_MAX);
@@ -186,4 +198,59 @@ async fn apply_only_replicas_and_a_restored_checkpoint_agree_with_the_model() {
     cluster.run_operation("restore --from-archive --new-epoch").await;
     start_stopped_nodes(&mut cluster).await;
     replay.compare_reads(&cluster).await;
+}
+
+/// Returns one operation of each tag at every length around its start and end and at the largest length, the largest
+/// `multi_transfer`, and payloads with unknown tags and wrong counts.
+fn build_edge_payloads() -> Vec<(u32, Vec<u8>)> {
+    let mut forecast = Model { has_version_2: true, has_version_3: true, ..Model::default() };
+    let (mut generator, mut operations) = (Generator::new(0, TIMEOUT_MS_MAX), BTreeMap::new());
+    for _ in 0..ROUND_COUNT * OPERATIONS_PER_ROUND {
+        let (client, payload) = generator.generate_submission(&forecast);
+        if forecast.apply_payload(client, &payload).err() != Some("malformed_operation") {
+            let operation = PAYLOAD_SPLIT.split_payload(&payload).0;
+            operations.insert(payload[0], (client, operation.to_vec()));
+        }
+    }
+    assert_eq!(operations.len(), PAYLOAD_SPLIT.0.len(), "tags={:?}", operations.keys());
+    let leg = Leg { debit: AccountId(1), credit: AccountId(2), amount: 1 };
+    let mut largest = Vec::new();
+    Operation::MultiTransfer { legs: vec![leg; (PAYLOAD_BYTES_MAX - 3) / 24] }
+        .encode(b"", &mut largest);
+    let mut payloads = Vec::new();
+    for (client, mut payload) in operations.into_values().chain([(1, largest)]) {
+        let end = payload.len();
+        payload.resize(PAYLOAD_BYTES_MAX, 2);
+        let lengths = (0..4).chain(end.saturating_sub(2)..end + 3).chain([PAYLOAD_BYTES_MAX]);
+        payloads.extend(lengths.map(|length| (client, payload[..length].to_vec())));
+    }
+    for tag in [0, 3, 15, 18, 0xff] {
+        for (length, byte) in [(30, 0), (30, 1), (PAYLOAD_BYTES_MAX - 1, 0xff)] {
+            payloads.push((OPERATOR, [vec![tag], vec![byte; length]].concat()));
+        }
+    }
+    payloads
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn both_kinds_of_replica_give_edge_payloads_the_results_of_the_model() {
+    let mut cluster = TestCluster::start_without_accounts(|options| {
+        options.topology = Some(build_mixed_topology());
+    })
+    .await;
+    cluster.wait_until_ready().await.unwrap();
+    let mut postings = Vec::new();
+    for id_bytes in [1, TRANSACTION_ID_BYTES_MAX] {
+        for (index, (client, payload)) in build_edge_payloads().into_iter().enumerate() {
+            let id = vec![u8::try_from(index).unwrap(); id_bytes];
+            postings.push(Posting::from_bytes(client, &id, &payload));
+        }
+    }
+    // Only apply-only replicas answer. The large payloads put the small ones into batches with columns.
+    cluster.kill_nodes(&FULL_REPLICAS).unwrap();
+    let calls = cluster.submit_postings(postings).await;
+    FULL_REPLICAS.iter().for_each(|name| cluster.restart_node(name).unwrap());
+    let mut replay = Replay::start(&cluster);
+    replay.compare_calls(&cluster, &calls).await;
+    cluster.wait_until_replicas_agree(replay.tail.get_next_position()).await;
 }

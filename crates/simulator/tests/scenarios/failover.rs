@@ -44,6 +44,35 @@ fn isolated_leader_acknowledges_none_of_its_overwritten_entries() {
     }
 }
 
+/// Until it notices the partition, a leader also appends the requests of the gateway in its own process.
+#[test]
+fn isolated_leader_acknowledges_no_overwritten_entry_to_its_own_gateway() {
+    let mut cluster = Cluster::start(build_single_lane_topology(), 1);
+    let [leader, follower, _] = get_members(&cluster);
+    let options = ClientOptions { deadline: Duration::from_secs(1), ..ClientOptions::default() };
+    let isolated_client = add_client_at(&mut cluster, leader, options);
+    let other_client = add_client_at(&mut cluster, follower, ClientOptions::default());
+    cluster.set_partition(&[leader.into(), isolated_client.into()], LinkState::Down);
+    let mut calls = Vec::new();
+    for _ in 0..100 {
+        calls.push(cluster.submit_transfer(isolated_client, LANE));
+        cluster.submit_transfer(other_client, LANE);
+        cluster.run_for(Duration::from_millis(5));
+    }
+    cluster.run_for(Duration::from_secs(2));
+    let appended = Vec::from_iter(
+        calls.iter().filter_map(|&call| Some((call, find_entry(&cluster, leader, call)?.clone()))),
+    );
+    assert!(!appended.is_empty(), "the leader has appended nothing");
+    assert_recovery(&mut cluster);
+
+    for (call, entry) in appended {
+        assert!(get_committed_entry(&cluster, &entry).term > entry.term);
+        assert_eq!(cluster.get_call(call).status, Some(SubmitStatus::Unknown));
+    }
+    assert!(calls.iter().all(|&call| cluster.find_position(call).is_none()));
+}
+
 #[test]
 fn synced_entry_survives_a_follower_restart_and_three_failovers() {
     let mut cluster = Cluster::start(separate_roles(Topology::default()), 1);
