@@ -286,14 +286,14 @@ fn leader_that_slows_suddenly_gets_its_lane_back_only_when_it_is_fast() {
     });
 }
 
-/// The stops are too short for a failover, and for an absent voter. The lookahead leaves up to one and a half rounds of them.
+/// The stops are too short for a failover, and for an absent voter. Without the lookahead, they add 15 ms to the other lanes.
 #[test]
 fn node_with_recurring_short_stops_delays_only_its_lanes() {
     for node in [1, 2, 3].map(NodeId) {
         let mut bench = Bench::start(BUSY_INTERVAL);
         let election_count = bench.cluster.count_elections();
         let stutter = Some(Stutter { stop_ms: [19, 21], run_ms: [9, 11] });
-        bench.assert_isolation(node, 12.0, |bench| {
+        bench.assert_isolation(node, 5.0, |bench| {
             bench.cluster.set_node_limits(node, NodeLimits { stutter, ..NodeLimits::default() })
         });
         assert_eq!(bench.cluster.count_elections(), election_count);
