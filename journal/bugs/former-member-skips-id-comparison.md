@@ -8,11 +8,18 @@
 - **Test:** `former_member_with_ids_under_a_wrong_key_compares_them_when_it_returns`, in the simulator, with and without a stored check value.
 - **Cost:** in such a cluster, a returning member reads the lane's trimmed IDs from all members, and so does one that copies from a restarted former member.
 
+## The two further cases
+
+Both were first rejected by reasoning.
+
+| Case | The objection | What was built | Test |
+|---|---|---|---|
+| The lanes have already returned under 0.3.0 or 0.4.0 | Every member would compare again, and its lane admit nothing within a rolling upgrade. The mark would need a new manifest, which 0.4.0 could not open after a rollback. | The objection was wrong. An upgraded node compares as a follower, while the others lead, and the mark is an empty file that 0.4.0 ignores. That also replaces the recording at every start. | `member_with_a_check_value_and_ids_under_a_wrong_key_compares_them` |
+| Only a former member has an ID under the right key | Its machine is usually gone, and it holds only a part of the range, so it refuses | A retired lane exports whatever it has to a comparison, which waits 10 s for each listed former member. | `comparison_finds_an_id_that_only_a_former_member_has` |
+
+Only clusters that 0.2.0 or earlier has created pay for this: each node reads its trimmed IDs from all members once.
+
 ## What remains
 
-Both cases are expected failures in the simulator. The fixes were rejected by reasoning, and not tried.
-
-| Case | Fix | Why it stays |
-|---|---|---|
-| The lanes have already returned under 0.3.0 or 0.4.0 | Compare every lane once more | The index equals a compared one, so every member of such a cluster would compare, under a new mark in its manifest. Each lane would [admit nothing meanwhile](upgrade-compares-a-sample.md), within a rolling upgrade. |
-| Only a former member has an ID under the right key | Wait for former members too | A comparison has no timeout, and a former member's machine is usually gone. Its lanes would stop until `node remove`. |
+A former member that is silent is skipped. Waiting for it would stop the lane for every dead machine that the file still lists, and for one that was emptied, which hosts no lane and cannot answer. It would also deadlock a rolling upgrade:
+0.4.0 refuses a range that it holds in part, and its turn comes only once the waiting node is ready. `comparison_finds_an_id_that_only_an_absent_former_member_has` is expected to fail.

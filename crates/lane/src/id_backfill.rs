@@ -6,7 +6,8 @@
 //!
 //! A donor with a damaged page gives an incomplete chunk, which the store joins with those of the next
 //! donors. A comparison joins the chunks of all members, because any of them may be the only one with an ID.
-//! It has no timeout: it ends when each member has answered or has been replaced.
+//! It has no timeout: it ends when each member has answered or has been replaced. It also joins those of the former
+//! members that answer, whose machines are usually gone.
 //!
 //! A chunk lacks the records that have expired on its donor. It is therefore imported only once this
 //! member's own disk holds the donor's horizon, which refuses those IDs.
@@ -33,6 +34,8 @@ const REQUEST_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 const QUERY_INTERVAL: Duration = Duration::from_millis(50);
 /// The delay after each chunk that leaves the records for its key incomplete.
 const INCOMPLETE_CHUNK_DELAY: Duration = Duration::from_millis(50);
+/// A comparison continues without a former member that has sent no chunk for this long.
+const FORMER_MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
 enum Step {
@@ -60,6 +63,8 @@ pub struct IdBackfill {
     donors: Vec<NodeId>,
     /// Those of `donors` that are present members.
     members: Vec<NodeId>,
+    /// The former members without which the present comparison continues.
+    skipped_donors: Vec<NodeId>,
     fetcher: ChunkFetcher<(IdGap, IdKey)>,
     /// The last chunk of each donor for the gap and key that are being requested, with its horizon.
     chunks: BTreeMap<NodeId, (IdChunk, IdTime)>,
@@ -86,6 +91,7 @@ impl IdBackfill {
             lane,
             donors: Vec::new(),
             members: Vec::new(),
+            skipped_donors: Vec::new(),
             fetcher: ChunkFetcher::new(Timestamp(0), None, REQUEST_TIMEOUT_MAX),
             chunks: BTreeMap::new(),
             read_ahead: ReadAhead::default(),
@@ -171,6 +177,7 @@ impl IdBackfill {
             ImportState::Indexing => (Step::Query { due: now + QUERY_INTERVAL }, 99),
             ImportState::Complete | ImportState::ComparisonRecorded => {
                 tracing::info!(?gap, "IDs copied");
+                self.skipped_donors.clear();
                 self.read_ahead = ReadAhead::default();
                 let gaps = self.gaps.get_or_insert_default();
                 gaps.retain(|other| *other != gap);
@@ -206,6 +213,18 @@ impl IdBackfill {
             }
             Step::Request { gap, first_key, .. } if self.has_all_compared_chunks(gap) => {
                 self.import_or_wait(now, gap, first_key, effects);
+            }
+            Step::Request { gap, due, .. }
+                if now >= due + FORMER_MEMBER_TIMEOUT
+                    && let Some(donors) = self.list_pending_members(gap)
+                    && donors.iter().all(|donor| !self.members.contains(donor)) =>
+            {
+                tracing::warn!(
+                    ?gap,
+                    ?donors,
+                    "comparing IDs without former members that are silent"
+                );
+                self.skipped_donors.extend(donors);
             }
             Step::WaitForHorizon { gap, .. } if self.has_donor_horizons() => {
                 self.start_import(gap, effects);
@@ -268,9 +287,12 @@ impl IdBackfill {
         }
     }
 
-    /// Returns the members whose chunks are awaited, if `gap` is a comparison that has a first chunk.
+    /// Returns the present and former members whose chunks are awaited, if `gap` is a comparison that has a first chunk.
     fn list_pending_members(&self, gap: IdGap) -> Option<Vec<NodeId>> {
-        let members = self.members.iter().filter(|&member| !self.chunks.contains_key(member));
+        let members = self.donors.iter().filter(|&donor| {
+            !self.chunks.contains_key(donor)
+                && (self.members.contains(donor) || !self.skipped_donors.contains(donor))
+        });
         (gap.is_comparison() && !self.chunks.is_empty()).then(|| members.copied().collect())
     }
 

@@ -9,10 +9,12 @@ pub trait IdTransferStore {
     type Error;
 
     /// Returns the chunk of a peer's `gap` from `first_key` on, unless this store lacks a part of it.
+    /// If the lane `is_retired`, a comparison gets whatever this store has.
     fn export_chunk(
         &mut self,
         gap: IdGap,
         first_key: IdKey,
+        is_retired: bool,
     ) -> Result<Option<IdChunk>, Self::Error>;
 
     /// Stores the union of `chunks` if it is valid, complete and continues the received records of `gap`.
@@ -27,6 +29,7 @@ pub enum TransferCommand {
         peer: NodeId,
         gap: IdGap,
         first_key: IdKey,
+        is_retired: bool,
     },
     /// `chunks` has at most one per donor. Without any, it only asks for the state of `gap`.
     Import {
@@ -38,8 +41,8 @@ pub enum TransferCommand {
 impl TransferCommand {
     pub fn execute<S: IdTransferStore>(self, store: &mut S) -> Result<Completion, S::Error> {
         Ok(match self {
-            TransferCommand::Export { peer, gap, first_key } => {
-                let chunk = store.export_chunk(gap, first_key)?.map(Box::new);
+            TransferCommand::Export { peer, gap, first_key, is_retired } => {
+                let chunk = store.export_chunk(gap, first_key, is_retired)?.map(Box::new);
                 Completion::Exported { lane: gap.lane, peer, chunk }
             }
             TransferCommand::Import { gap, chunks } => {

@@ -11,7 +11,7 @@ use crate::{DiskIdStore, LaneStorage, StorageError, StorageOptions};
 /// Fails unless `id_store` was built under `options.hasher`. Call it before any insert.
 ///
 /// An index whose manifest has no check value gets one after it is compared with the retained log.
-/// Its lanes then admit nothing until it has compared the IDs of trimmed entries with those of the members that answer.
+/// Its lanes then admit nothing until it has compared the IDs of trimmed entries with those of their members.
 pub(crate) fn verify_index_key(
     config: &ClusterConfig,
     node: NodeId,
@@ -28,6 +28,9 @@ pub(crate) fn verify_index_key(
         id_store.0.set_key_check(key_check);
         if id_store.0.has_outdated_manifest() {
             id_store.0.flush_manifest()?;
+        }
+        if needs_initial_comparisons(config, id_store)? {
+            id_store.0.mark_comparisons()?;
         }
         return Ok(());
     }
@@ -49,22 +52,27 @@ pub(crate) fn verify_index_key(
     Ok(id_store.0.flush_manifest()?)
 }
 
-/// Records the comparison for the lanes that the node has left, if the cluster may have run without a check of its key.
-/// 0.3.0 and 0.4.0 have stored the index's check value without comparing those.
+/// Records the comparison for all lanes once, if the cluster may have run without a check of its key. 0.3.0 and 0.4.0
+/// have stored the index's check value without comparing the lanes that the node had left, and may have returned to.
 ///
-/// The comparison runs once the node is a member again. Until then, a member that copies these IDs compares them.
-pub(crate) fn record_retired_comparisons(
+/// That of a retired lane runs once the node is a member again. Until then, a member that copies its IDs compares them.
+pub(crate) fn record_initial_comparisons(
     config: &ClusterConfig,
     recovery: &LaneRecovery,
     LaneStorage { id_store, wal_reader, .. }: &mut LaneStorage,
 ) -> Result<(), StorageError> {
-    let members = Vec::from_iter(recovery.iter_members().filter(|member| member.is_retired()));
-    if config.cluster_id.get_key_check().is_some() || members.is_empty() {
+    if !needs_initial_comparisons(config, id_store)? {
         return Ok(());
     }
-    members.into_iter().for_each(|member| record_comparison(id_store, member, wal_reader));
-    // An export reads the durable gaps.
-    Ok(id_store.0.flush_batches()?)
+    recovery.iter_members().for_each(|member| record_comparison(id_store, member, wal_reader));
+    Ok(id_store.0.mark_comparisons()?)
+}
+
+fn needs_initial_comparisons(
+    config: &ClusterConfig,
+    id_store: &DiskIdStore,
+) -> Result<bool, StorageError> {
+    Ok(config.cluster_id.get_key_check().is_none() && !id_store.0.has_marked_comparisons()?)
 }
 
 /// Records the comparison of the IDs of the entries that `member` has trimmed, if it has peers.

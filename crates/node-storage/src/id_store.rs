@@ -141,8 +141,12 @@ impl IdTransferStore for DiskTransferStore {
         &mut self,
         gap: IdGap,
         first_key: IdKey,
+        is_retired: bool,
     ) -> Result<Option<IdChunk>, IdIndexError> {
-        self.0.export_chunk(gap, first_key)
+        match is_retired && gap.is_comparison() {
+            true => self.0.export_partial_chunk(gap, first_key).map(Some),
+            false => self.0.export_chunk(gap, first_key),
+        }
     }
 
     fn import_chunks(

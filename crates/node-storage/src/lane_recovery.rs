@@ -12,7 +12,7 @@ use lanecast_storage::{
     WalMaintainer, WalOptions, WalReader,
 };
 
-use crate::id_index_key::{record_retired_comparisons, verify_index_key};
+use crate::id_index_key::{record_initial_comparisons, verify_index_key};
 use crate::id_store::build_system_options;
 use crate::restore_nonce::check_no_restore;
 use crate::{DiskIdStore, ProofStore, StorageError};
@@ -136,7 +136,7 @@ pub fn replay_directory(
         let has_peers = config.lanes[lane.to_index()].members.len() > 1;
         finish_lane(lane, has_peers, &mut storage, &options.hasher, &mut recovery)?;
     }
-    record_retired_comparisons(config, &recovery, &mut storage)?;
+    record_initial_comparisons(config, &recovery, &mut storage)?;
     storage.id_store.0.finish_replay()?;
     Ok((storage, recovery))
 }

@@ -99,7 +99,14 @@ impl LaneHost {
             }
         }
         while let Some(ChunkRequest { peer, gap, first_key }) = self.catch_up.take_chunk_request() {
-            effects.transfer_commands.push(TransferCommand::Export { peer, gap, first_key });
+            let lane = self.find_lane(gap.lane).expect("the request was for a hosted lane");
+            let is_retired = lane.get_member().is_retired();
+            effects.transfer_commands.push(TransferCommand::Export {
+                peer,
+                gap,
+                first_key,
+                is_retired,
+            });
         }
     }
 

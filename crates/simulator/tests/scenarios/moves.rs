@@ -308,7 +308,6 @@ fn former_member_with_ids_under_a_wrong_key_compares_them_when_it_returns() {
 
 /// The index is as 0.3.0 or 0.4.0 leaves it after the lane has returned to the node.
 #[test]
-#[should_panic(expected = "violation of P3")]
 fn member_with_a_check_value_and_ids_under_a_wrong_key_compares_them() {
     let mut cluster = start_cluster(HistoryPolicy::Discard);
     let members @ [member, ..] = get_members(&cluster);
@@ -318,20 +317,37 @@ fn member_with_a_check_value_and_ids_under_a_wrong_key_compares_them() {
     assert_ids_survive(&mut cluster);
 }
 
-#[test]
-#[should_panic(expected = "violation of P3")]
-fn comparison_finds_an_id_that_only_a_former_member_has() {
+/// Returns a cluster whose stopped members have IDs under a wrong key, and the former member that has the right ones.
+fn move_lane_from_the_only_right_key() -> (Cluster, NodeId) {
     let mut cluster = start_cluster(HistoryPolicy::Discard);
     let members @ [former, ..] = get_members(&cluster);
     wait_until_trimmed(&mut cluster, &members);
     start_move(&mut cluster, former);
     wait_until_moved(&mut cluster, former);
-    cluster.wait_for_id_flush();
-    cluster.crash_node(former);
+    // The former member then holds only a part of the compared range.
     let members = get_members(&cluster);
+    cluster.run_for(SECOND);
+    wait_until_trimmed(&mut cluster, &members);
+    cluster.wait_for_id_flush();
     members.into_iter().for_each(|member| cluster.rehash_ids(member, LANE, Position(100), false));
-    members.into_iter().for_each(|member| cluster.start_node(member));
+    (cluster, former)
+}
+
+#[test]
+fn comparison_finds_an_id_that_only_a_former_member_has() {
+    let (mut cluster, _) = move_lane_from_the_only_right_key();
+    get_members(&cluster).into_iter().for_each(|member| cluster.start_node(member));
     cluster.run_for(5 * SECOND);
+    assert_ids_survive(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "violation of P3")]
+fn comparison_finds_an_id_that_only_an_absent_former_member_has() {
+    let (mut cluster, former) = move_lane_from_the_only_right_key();
+    cluster.crash_node(former);
+    get_members(&cluster).into_iter().for_each(|member| cluster.start_node(member));
+    cluster.run_for(15 * SECOND);
     assert_ids_survive(&mut cluster);
 }
 

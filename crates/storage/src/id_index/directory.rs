@@ -23,6 +23,7 @@ const MANIFEST_NAME: &str = "manifest";
 /// A run takes about 50 bytes there.
 const MANIFEST_BYTES_MAX: usize = 256 << 20;
 const CORRUPTION_MARKER_NAME: &str = "corrupt";
+const COMPARISON_MARKER_NAME: &str = "compared";
 const DAMAGED_MANIFEST_SUFFIX: &str = ".damaged";
 const RUN_FILE_SUFFIX: &str = ".runs";
 const STAGING_FILE_SUFFIX: &str = ".import";
@@ -131,6 +132,14 @@ impl Directory {
     /// Makes the next open fail, because opening does not read the pages that hold records.
     pub fn mark_corrupt(&self, report: &str) -> Result<()> {
         self.write_file(CORRUPTION_MARKER_NAME, report.as_bytes())
+    }
+
+    pub fn has_comparison_marker(&self) -> Result<bool> {
+        Ok(self.read_optional_file(&self.path.join(COMPARISON_MARKER_NAME))?.is_some())
+    }
+
+    pub fn write_comparison_marker(&self) -> Result<()> {
+        self.write_file(COMPARISON_MARKER_NAME, &[])
     }
 
     pub fn create_run_file(&self, number: u64) -> Result<Arc<PageFile>> {

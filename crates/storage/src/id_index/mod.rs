@@ -252,6 +252,17 @@ impl IdIndex {
         }
     }
 
+    /// Returns whether [`IdIndex::mark_comparisons`] has been called on this directory.
+    pub fn has_marked_comparisons(&self) -> Result<bool> {
+        self.shared.directory.has_comparison_marker()
+    }
+
+    /// Durably records that the index needs no comparisons besides the recorded ones.
+    pub fn mark_comparisons(&mut self) -> Result<()> {
+        self.shared.flush_memtables()?;
+        self.shared.directory.write_comparison_marker()
+    }
+
     /// Returns the first failure of the background work, which fails every lookup and insert too.
     pub fn check_failure(&self) -> Result<()> {
         self.shared.lock_state().check_failure()

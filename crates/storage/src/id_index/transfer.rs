@@ -39,6 +39,12 @@ impl IdTransfer {
         self.scan_chunk(gap, first_key).inspect_err(|error| self.shared.record_failure(error))
     }
 
+    /// Does what [`IdTransfer::export_chunk`] does, with whatever this index holds of `gap`.
+    pub fn export_partial_chunk(&self, gap: IdGap, first_key: IdKey) -> Result<IdChunk> {
+        self.shared.lock_state().check_failure()?;
+        self.scan_runs(gap, first_key).inspect_err(|error| self.shared.record_failure(error))
+    }
+
     /// Stores the union of `chunks`, which different members have sent for one key of `gap`, and of the
     /// node's damaged indexes, if that is complete. Returns the state of `gap`. A chunk that is invalid
     /// or does not continue the received records is ignored; in a comparison, all others are too.
@@ -49,18 +55,22 @@ impl IdTransfer {
 
     fn scan_chunk(&self, gap: IdGap, first_key: IdKey) -> Result<Option<IdChunk>> {
         let catalog = self.shared.lock_state().catalog.clone();
-        let own_gaps = catalog.get_gaps(gap.lane);
-        if !gap.is_held_by(catalog.get_indexed_through(gap.lane), own_gaps) {
+        if !gap.is_held_by(catalog.get_indexed_through(gap.lane), catalog.get_gaps(gap.lane)) {
             let chunk = salvage_records(&self.shared, gap, first_key)?;
             return Ok(chunk.map(|chunk| chunk.encode_chunk(gap, first_key)));
         }
+        self.scan_runs(gap, first_key).map(Some)
+    }
+
+    fn scan_runs(&self, gap: IdGap, first_key: IdKey) -> Result<IdChunk> {
+        let catalog = self.shared.lock_state().catalog.clone();
         let mut runs = catalog.get_runs(gap.lane).to_vec();
         runs.retain(|run| run.descriptor.end_position > gap.start);
         let scan = IdScan::start_near(&runs, first_key)?;
         let count_max = self.shared.options.chunk_record_count_max;
         let mut chunk = ChunkRecords::collect_records(gap, first_key, None, count_max, scan)?;
-        chunk.needs_comparison = has_pending_comparison(own_gaps, gap);
-        Ok(Some(chunk.encode_chunk(gap, first_key)))
+        chunk.needs_comparison = has_pending_comparison(catalog.get_gaps(gap.lane), gap);
+        Ok(chunk.encode_chunk(gap, first_key))
     }
 
     fn stage_chunks(&mut self, gap: IdGap, chunks: &[IdChunk]) -> Result<ImportState> {
