@@ -94,8 +94,7 @@ impl Claim {
         let Some(instruction) = &other.instruction else { return true };
         let digest = compute_instruction_base(&other.message_id, instruction_id, other.content);
         self.instruction == other.instruction
-            || (self.has_only_instruction_id()
-                && *instruction == hex::encode(add_occurrence(digest, 1)))
+            || *instruction == hex::encode(add_occurrence(digest, 1))
     }
 
     /// Returns `text` as an ID with the settlement date, if `has_dated_ids`.

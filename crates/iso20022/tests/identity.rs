@@ -366,6 +366,8 @@ fn a_transfer_that_the_previous_release_settled_stays_settled() {
         ModelOrder::default().check_steps(steps, false, payment_count);
     }
     ModelOrder::default().check_steps("old U1 ACSC, U1 D7 ACSC, U1 ACSC", true, 1);
+    let steps = "old T1 U1 ACSC, T1 U1 D1 ACSC, T1 U2 D1 ACSC, T1 D1 ACSC";
+    ModelOrder::default().check_steps(steps, true, 1);
 }
 
 #[test]
@@ -432,6 +434,7 @@ fn a_resend_with_fewer_references_does_not_hide_the_others() {
         "old T1 U1 ACSC, U1 ACSC, T1 PDNG, T1 U2 PDNG",
         "old I1 U1 ACSC, U1 ACSC, I1 PDNG, I1 U2 PDNG",
         "old I1 T1 ACSC, T1 ACSC, I1 M2 PDNG",
+        "old I1 T1 U1 ACSC, I1 T1 U1 M2 ACSC, I1 U2 PDNG",
         "old T1 U1 ACSC, T2 U1 A2 RJCT, T1 PDNG",
     ] {
         ModelOrder::default().check_steps(steps, false, 1);

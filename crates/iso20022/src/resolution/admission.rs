@@ -17,7 +17,7 @@ impl<O: Order> Resolver<'_, O> {
         self.check_instruction_ids(searches).await?;
         if self.order.predates_claims() {
             self.search_earlier_release(searches.iter_mut().collect()).await?;
-            if self.mode == ResolutionMode::Claim {
+            if self.mode.submits_claims() {
                 self.hold_back_doubted(searches).await?;
             }
         }

@@ -16,7 +16,7 @@ use lanecast_postings::Posting;
 use lanecast_protocol::{IdStatus, Position};
 
 use super::markers::submit_cancellations;
-use super::{Holder, Order, ResolutionMode, Resolver, Search};
+use super::{Holder, Order, Resolver, Search};
 use crate::claim::{Claim, ReferenceKind, Relation};
 
 /// With a date, this ID shows that the client has claimed a `UETR` in that date's claim period.
@@ -114,7 +114,7 @@ impl<O: Order> Resolver<'_, O> {
         let is_read_only = |step: &mut Step| {
             let search = &searches[step.search_index];
             let is_own = step.is_own || Rc::ptr_eq(&search.own, &search.original);
-            self.mode != ResolutionMode::Claim
+            !self.mode.submits_claims()
                 || search.is_held_back
                 || (search.has_marked_instruction_id && is_own)
         };

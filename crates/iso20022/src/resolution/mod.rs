@@ -58,18 +58,26 @@ pub trait Order {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ResolutionMode {
-    /// Claims the references. Only then may a payment or a cancellation follow.
+    /// Claims the references. Only then may a payment follow, which also shows whether its ID is taken.
     Claim,
+    /// As `Claim`, before a cancellation, which compares no payload.
+    Cancel,
     /// Submits nothing.
     Read,
     /// As `Read`, for transfers that have been resolved with `Claim`. Like that, it makes each cancellation final.
     Finalize,
 }
 
+impl ResolutionMode {
+    fn submits_claims(self) -> bool {
+        matches!(self, ResolutionMode::Claim | ResolutionMode::Cancel)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Resolution {
     /// With [`ResolutionMode::Claim`], submit under `id`, and resolve a conflict with [`ResolutionMode::Finalize`].
-    /// With the other modes, `id` is not in the order.
+    /// With [`ResolutionMode::Cancel`], `id` is unused or this transfer's. With the other modes, it is not in the order.
     Open {
         id: Vec<u8>,
         is_claimed: bool,
@@ -172,7 +180,7 @@ pub async fn resolve_transfers(
     let mut resolver = Resolver { order, message, mode };
     resolver.check_admission(&mut searches).await?;
     resolver.follow_claims(&mut searches).await?;
-    if mode == ResolutionMode::Claim {
+    if mode.submits_claims() {
         resolver.submit_markers(&mut searches).await?;
     }
     let mut resolutions = resolver.find_payments(&Vec::from_iter(&searches), mode).await?;

@@ -61,9 +61,9 @@ impl Search<'_> {
             let spellings = capitals.as_deref().into_iter().chain(written);
             aliases.extend(spellings.map(|text| (own.scope_id(text, has_dated_ids), false)));
         }
-        if let (true, Some(uetr), Some(date)) =
-            (has_dated_ids, own.find_uetr(), own.settlement_date)
-        {
+        let original = Some(&self.original).filter(|claim| claim.paid_as != own.paid_as);
+        for claim in [own].into_iter().chain(original).filter(|_| has_dated_ids) {
+            let Some((uetr, date)) = claim.find_uetr().zip(claim.settlement_date) else { continue };
             let last_day =
                 date.0.saturating_add(UNCLAIMED_DAY_COUNT).min(today.0.saturating_add(1));
             let days = (date.0.saturating_sub(UNCLAIMED_DAY_COUNT)..=last_day)
@@ -133,6 +133,7 @@ impl Search<'_> {
         &self,
         candidates: &[Candidate],
         payloads: &BTreeMap<Position, Vec<u8>>,
+        mode: ResolutionMode,
     ) -> Option<Resolution> {
         let related = candidates.iter().filter_map(|candidate| {
             let payload = payloads.get(&candidate.position).map(Vec::as_slice);
@@ -169,7 +170,11 @@ impl Search<'_> {
                 SubmitStatus::Conflict(position),
                 format!("{} was cancelled at position {position}", QuotedId(&id)),
             ),
-            Relation::Ambiguous if may_be_paid(candidate) => {
+            // Without the payload, only a submission shows whether a rejected transaction has other content.
+            Relation::Ambiguous
+                if may_be_paid(candidate)
+                    || (payload.is_none() && mode == ResolutionMode::Read) =>
+            {
                 let doubt = if payload.is_some() {
                     "may be this payment"
                 } else {
@@ -265,14 +270,16 @@ impl<O: Order> Resolver<'_, O> {
                         && !payloads.contains_key(&candidate.position)
                         && search
                             .find_holder(candidate)
-                            .is_none_or(|holder| holder.relation == Relation::Same)
+                            .map_or(mode == ResolutionMode::Claim, |holder| {
+                                holder.relation == Relation::Same
+                            })
                 });
-                if mode == ResolutionMode::Claim && needs_submission {
+                if mode.submits_claims() && needs_submission {
                     return Resolution::Open { id, is_claimed: true };
                 }
                 // A conflict does not undo an earlier version that was paid under another ID.
-                let resolution =
-                    (search.resolve_from_candidates(&candidates, &payloads)).filter(|resolution| {
+                let resolution = (search.resolve_from_candidates(&candidates, &payloads, mode))
+                    .filter(|resolution| {
                         let is_conflict = matches!(
                             resolution,
                             Resolution::Cancelled(outcome) | Resolution::Decided(outcome)

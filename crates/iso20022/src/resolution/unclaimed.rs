@@ -9,7 +9,7 @@ use lanecast_postings::QuotedId;
 use lanecast_protocol::{IdStatus, Position};
 
 use super::markers::ONLY_REFERENCE_MEMO;
-use super::{Order, ResolutionMode, Resolver, Search};
+use super::{Order, Resolver, Search};
 use crate::claim::{Claim, Relation};
 use crate::transfer::scope_id;
 use crate::xml_output::is_uetr;
@@ -88,7 +88,7 @@ impl<O: Order> Resolver<'_, O> {
                 && search.find_blocker().is_none_or(|holder| holder.relation == Relation::Different)
         });
         let has_submitted_marker = |search: &Search<'_>| {
-            self.mode == ResolutionMode::Claim && search.is_payable() && !search.is_held_back
+            self.mode.submits_claims() && search.is_payable() && !search.is_held_back
         };
         let (submitted, searches): (Vec<_>, Vec<_>) =
             searches.partition(|(_, search)| has_submitted_marker(search));

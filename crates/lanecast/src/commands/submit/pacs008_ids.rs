@@ -45,7 +45,7 @@ pub async fn resolve_payment_ids(
                     resolution => resolution.is_some(),
                 })
                 .unzip();
-        let claimed = resolve_transfers(&transfers, ResolutionMode::Claim).await?;
+        let claimed = resolve_transfers(&transfers, ResolutionMode::Cancel).await?;
         let open_ids = transfers.iter().zip(&claimed).filter_map(|(transfer, resolution)| {
             let Some(Resolution::Open { id, .. }) = resolution else { return None };
             Some((transfer.line_number, &id[..]))

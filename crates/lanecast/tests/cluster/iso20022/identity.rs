@@ -129,6 +129,13 @@ async fn resend_is_neither_paid_nor_rejected_after_its_history_is_discarded() {
     };
     let with_uetr = PAYMENTS.replace("</TxId>", &format!("</TxId>{UETR}"));
     submit_message(&cluster, &with_uetr, 0).await;
+    let run_client = async |cluster: &TestCluster, arguments: &str, exit_code| {
+        let mut command = cluster.build_command(&format!("{arguments} --client bank-1"));
+        run_command(command.current_dir(&directory), exit_code).await
+    };
+    let row = "transaction_id,debit,credit,amount\npay-2,10,20,1\n";
+    fs::write(directory.path().join("other.csv"), row).unwrap();
+    run_client(&cluster, "submit other.csv", 0).await;
     trim_first_positions(&cluster).await;
     // A replica serves recent positions from its memory.
     cluster.restart_all_processes().await;
@@ -143,4 +150,13 @@ async fn resend_is_neither_paid_nor_rejected_after_its_history_is_discarded() {
         find_texts(&report, "AddtlInf").concat().contains("no longer in the history"),
         "{report}"
     );
+
+    let cancel_message = async |message: &str, exit_code| {
+        fs::write(directory.path().join("a.xml"), message).unwrap();
+        run_client(&cluster, "cancel --file a.xml --account-map a.csv", exit_code).await
+    };
+    let (rows, _) = cancel_message(&with_uetr, 0).await;
+    assert!(rows.contains("posted"), "{rows}");
+    let (rows, errors) = cancel_message(&PAYMENTS.replace("pay-1", "pay-2"), 1).await;
+    assert!(!rows.contains("posted") && errors.contains("no longer in the history"), "{errors}");
 }
