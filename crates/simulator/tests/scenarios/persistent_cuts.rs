@@ -178,6 +178,29 @@ fn bank_outside_its_home_region_is_served_with_gateways_in_all_regions() {
     });
 }
 
+/// Open bug: a relay has one hop, and this path needs two.
+#[test]
+#[should_panic(expected = "the bank behind three cuts gets a result")]
+fn bank_is_served_through_a_follower_that_is_cut_from_its_leader() {
+    let mut cluster = start_cluster(Topology { gateway_count: 3, ..Topology::default() });
+    let [leader, follower, third] = get_members(&cluster);
+    let region = cluster.get_config().find_node(follower).unwrap().region.clone();
+    let mut gateways = cluster.list_nodes_with_role(Role::Gateway).into_iter();
+    let gateway =
+        gateways.find(|&node| cluster.list_hosts_in_region(&region).contains(&node.into()));
+    let gateway = gateway.unwrap();
+    let client = add_client_at(&mut cluster, gateway, ClientOptions::default());
+    for [first, second] in [[leader, follower], [leader, gateway], [third, gateway]] {
+        cut_links(&mut cluster, &[first.into()], &[second.into()]);
+        cut_links(&mut cluster, &[second.into()], &[first.into()]);
+    }
+    cluster.run_for(RECOVERY_TIME_MAX);
+    let call = cluster.submit_transfer(client, LANE);
+    cluster.wait_until(TIMEOUT, "the bank behind three cuts gets a result", |cluster| {
+        cluster.get_call(call).result.is_some()
+    });
+}
+
 /// The gateway's own node still hears the leader, and no submission times out through it.
 #[test]
 fn lookups_alone_find_a_relay_that_reaches_the_leader() {
