@@ -31,6 +31,10 @@ const TIMEOUT_MS_MAX: u32 = 600;
 /// The first replica submits the expiries.
 const FAULTY_NODES: [&str; 2] = ["replica-east-1", "lane-east-1"];
 
+fn build_model() -> Model {
+    Model { has_version_2: true, has_version_3: true, time_ms: 1 << 40, ..Model::default() }
+}
+
 /// The model's state after the order that `tail` has read, and what each client should see of it.
 struct Replay {
     tail: Tail,
@@ -46,12 +50,7 @@ impl Replay {
     fn start(cluster: &TestCluster) -> Replay {
         Replay {
             tail: cluster.open_reader(OPERATOR).tail(Position(0)),
-            model: Model {
-                has_version_2: true,
-                has_version_3: true,
-                time_ms: 1 << 40,
-                ..Model::default()
-            },
+            model: build_model(),
             results: Vec::new(),
             statements: BTreeMap::new(),
             visible_positions: BTreeMap::new(),
@@ -203,7 +202,7 @@ async fn apply_only_replicas_and_a_restored_checkpoint_agree_with_the_model() {
 /// Returns one operation of each tag at every length around its start and end and at the largest length, the largest
 /// `multi_transfer`, and payloads with unknown tags and wrong counts.
 fn build_edge_payloads() -> Vec<(u32, Vec<u8>)> {
-    let mut forecast = Model { has_version_2: true, has_version_3: true, ..Model::default() };
+    let mut forecast = build_model();
     let (mut generator, mut operations) = (Generator::new(0, TIMEOUT_MS_MAX), BTreeMap::new());
     for _ in 0..ROUND_COUNT * OPERATIONS_PER_ROUND {
         let (client, payload) = generator.generate_submission(&forecast);
