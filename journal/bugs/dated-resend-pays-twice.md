@@ -3,5 +3,17 @@
 - **Found by** a model testing the clients.
 - **How it showed:** the same `MsgId`, `InstrId`, `TxId` and content were `ACSC` on two dates.
 - **Cause:** those references are claimed under the settlement date, and only a `UETR` was searched under others.
-- **Fix:** each group of transfers looks up the marker of its `MsgId` on the 31 days before and after, at most 189 lookups. Only for a date that has one does each transfer look up its claims. A match with the same memo is `PDNG`, since a dated bank may reuse its references. Claims per period, as for a `UETR`, would have cost every transfer a transaction, and a lookup per period. Two concurrent messages can both become `PDNG`.
+- **Fix:** the two references that include the `MsgId` are claimed for a period of 28 days, and looked up in the adjacent ones. A holder of another date gives `PDNG`, since a dated bank may reuse its references. A dated transfer with a `TxId` costs one more claim, and up to four lookups.
 - **Test:** `a_dated_message_that_is_resent_with_another_date_is_not_paid_again`. Two earlier tests required two payments for that input, and now change the `MsgId` or the amount.
+
+## The first design
+
+To save that claim, `e36e5277` looked up the marker of the `MsgId` on 62 dates, and then the dated claims of those that had one. A model testing it found four faults within minutes. All came from a search that was not a claim:
+
+| Fault | Why |
+|---|---|
+| Following its advice paid twice, and so did a pending version under a new `MsgId` | It searched for the message's own references, and not for those of the version that it continued |
+| An interrupted file and its resend kept each other `PDNG` | Nothing said which was first |
+| With discarded history, a file of new payments with a daily counter was `PDNG` | It needed the payloads to tell messages apart |
+
+The claims already solve all three, so it was deleted.

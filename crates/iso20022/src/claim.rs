@@ -2,7 +2,7 @@
 //! transfers that share a reference are one payment.
 
 use encoding_rs::Encoding;
-use lanecast_ledger::{BusinessDate, Operation, build_claim_id};
+use lanecast_ledger::{BusinessDate, Operation, build_claim_id, get_claim_period_end};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
@@ -22,8 +22,18 @@ pub(crate) enum ReferenceKind {
     ReusedIdAndMemo,
     ReusedIdAndMessage,
     ReusedIdAndDate,
+    /// With dated IDs, `MsgId`, `TxId` and the memo together.
+    DatedMessage,
     /// `MsgId`, `InstrId` and the content together.
     Instruction,
+}
+
+impl ReferenceKind {
+    /// Returns whether it includes the `MsgId`. With dated IDs, it is then claimed for a period, so that it connects the
+    /// versions of a message with different dates.
+    pub fn includes_message_id(self) -> bool {
+        matches!(self, ReferenceKind::DatedMessage | ReferenceKind::Instruction)
+    }
 }
 
 /// How a transfer relates to an earlier one that shares a reference with it.
@@ -119,17 +129,36 @@ impl Claim {
                 let date = self.settlement_date.map(|date| date.to_string()).unwrap_or_default();
                 format_reused_id(compute_digest(&[b"date", date.as_bytes()]))?
             }
+            ReferenceKind::DatedMessage => {
+                let tx_id = self.tx_id.as_ref().filter(|_| has_dated_ids)?;
+                let parts = [self.message_id.as_bytes(), tx_id.as_bytes(), &self.memo];
+                format!("message-{}", hex::encode(compute_digest(&parts)))
+            }
             ReferenceKind::Instruction => format!("instruction-{}", self.instruction.as_ref()?),
         };
-        Some(build_claim_id(&self.scope_id(&text, has_dated_ids)))
+        let date = self.settlement_date.filter(|_| has_dated_ids);
+        let date = if kind.includes_message_id() { date.map(get_claim_period_end) } else { date };
+        Some(build_claim_id(&scope_id(date, &text)))
     }
 
     /// Compares this transfer with the `holder` of its reference of `kind`. Returns `None` if that reference does
     /// not connect them.
-    pub fn compare_with_holder(&self, holder: &Claim, kind: ReferenceKind) -> Option<Relation> {
+    pub fn compare_with_holder(
+        &self,
+        holder: &Claim,
+        kind: ReferenceKind,
+        has_dated_ids: bool,
+    ) -> Option<Relation> {
         let has_tx_ids = self.tx_id.is_some() && holder.tx_id.is_some();
         if kind == ReferenceKind::Instruction && has_tx_ids && self.tx_id != holder.tx_id {
             return None;
+        }
+        // A bank with dated IDs may use all of these again on another date.
+        if has_dated_ids
+            && kind.includes_message_id()
+            && self.settlement_date != holder.settlement_date
+        {
+            return Some(Relation::Ambiguous);
         }
         let is_same_message = self.message_id == holder.message_id;
         // A `TxId` is unique only for a period, so a bank may use it again beside a new `UETR`.

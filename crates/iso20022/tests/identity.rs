@@ -323,7 +323,12 @@ fn a_uetr_that_was_cancelled_in_another_letter_case_is_never_paid() {
 #[test]
 fn a_dated_message_that_is_resent_with_another_date_is_not_paid_again() {
     for steps in [
-        "T1 ACSC, T1 D1 PDNG, T1 U1 D31 PDNG",
+        "T1 ACSC, T1 D1 PDNG, T1 U1 D28 PDNG",
+        "T1 D40 ACSC, T1 D12 PDNG",
+        "I1 U1 ACSC, I1 U2 D1 PDNG, I1 U2 PDNG",
+        "T1 U1 ACSC, T1 U2 D1 PDNG, T1 U2 M2 D1 PDNG",
+        "I1 T1 ACSC, I1 U2 D2 PDNG, U2 D2 PDNG",
+        "T1 ACSC, T1 M2 ACSC, T1 U3 M2 D2 PDNG",
         "I1 D9 ACSC, I1 PDNG",
         "I1 T1 U1 ACSC, I1 U2 D1 PDNG, T1 U3 D2 PDNG",
         "T1 Mpay-1 ACSC, T1 Mpay-1 D1 PDNG",
@@ -332,6 +337,20 @@ fn a_dated_message_that_is_resent_with_another_date_is_not_paid_again() {
         ModelOrder::default().check_steps(steps, true, 1);
     }
     ModelOrder::default().check_steps("I1 T1 ACSC, I1 T2 D1 ACSC", true, 2);
+    let order = ModelOrder { history_start: Position(u64::MAX), ..ModelOrder::default() };
+    order.check_steps("I1 T1 U1 ACSC, I1 T1 U2 D1 A2 ACSC, I1 T1 U3 D2 PDNG", true, 2);
+}
+
+#[test]
+fn an_interrupted_dated_message_or_its_resend_is_paid() {
+    for poll_count in 0..30 {
+        let order = ModelOrder::default();
+        let mut first = order.submit_version("I1 T1 U1", true).boxed_local();
+        (0..poll_count).find_map(|_| first.as_mut().now_or_never());
+        let mut statuses = ["I1 T1 U2 D1", "I1 T1 U1"].map(|version| order.run_step(version, true));
+        statuses.sort_unstable();
+        assert_eq!((statuses, order.list_payments().len()), (["ACSC", "PDNG"], 1), "{poll_count}");
+    }
 }
 
 /// One of the equal transfers is cancelled, so the two have different statuses.

@@ -43,7 +43,10 @@ impl Search<'_> {
     /// Returns whether it has met a version that had another `InstrId` or index in the same message. The holder of its
     /// own instruction may then be an equal transfer of that message.
     fn has_other_instruction(&self) -> bool {
-        self.original.message_id == self.own.message_id && self.original.instruction.is_some()
+        let (own, original) = (&self.own, &self.original);
+        original.message_id == own.message_id
+            && original.instruction.is_some()
+            && original.instruction != own.instruction
     }
 }
 
@@ -53,7 +56,12 @@ impl<O: Order> Resolver<'_, O> {
         searches: &mut [Search<'_>],
     ) -> Result<(), String> {
         let has_dated_ids = self.message.has_dated_ids;
-        for kind in [ReferenceKind::Uetr, ReferenceKind::LocalId, ReferenceKind::Instruction] {
+        for kind in [
+            ReferenceKind::Uetr,
+            ReferenceKind::LocalId,
+            ReferenceKind::DatedMessage,
+            ReferenceKind::Instruction,
+        ] {
             let mut original_ids = vec![None; searches.len()];
             for is_own in [false, true] {
                 let mut steps = Vec::new();
@@ -133,6 +141,9 @@ impl<O: Order> Resolver<'_, O> {
         if has_periods && !steps.is_empty() {
             self.search_other_periods(&mut steps).await?;
         }
+        if kind.includes_message_id() && self.message.has_dated_ids {
+            self.search_adjacent_periods(&mut steps).await?;
+        }
         let holders = steps.iter().filter_map(|step| step.holder);
         let positions = holders.filter(|&(_, is_original)| !is_original).map(|holder| holder.0);
         let payloads = self.order.read_payloads(&positions.collect()).await?;
@@ -159,7 +170,9 @@ impl<O: Order> Resolver<'_, O> {
             let claimant = search.get_claim(step.is_own);
             let relation = match &claim {
                 Some(claim) if *claim == search.original => Some(Relation::Same),
-                Some(claim) => claimant.compare_with_holder(claim, kind),
+                Some(claim) => {
+                    claimant.compare_with_holder(claim, kind, self.message.has_dated_ids)
+                }
                 None => Some(Relation::Ambiguous),
             };
             let Some(relation) = relation else {
@@ -246,12 +259,31 @@ impl<O: Order> Resolver<'_, O> {
         Ok(())
     }
 
+    async fn search_adjacent_periods(&mut self, steps: &mut [Step]) -> Result<(), String> {
+        let last_end = get_claim_period_end(self.get_last_date());
+        for shift_day in [u16::checked_sub, u16::checked_add] {
+            let (other_steps, ids): (Vec<_>, Vec<_>) = (steps.iter_mut())
+                .filter_map(|step| {
+                    let (end, text) = BusinessDate::split_id(&step.id);
+                    let end = BusinessDate(shift_day(end?.0, CLAIM_PERIOD_DAY_COUNT)?);
+                    let id = (end <= last_end).then(|| end.scope_id(text))?;
+                    Some((step, id))
+                })
+                .unzip();
+            self.adopt_earlier_holders(other_steps, &ids).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the latest settlement date that a claim may have. Another time zone's date is at most 2 days ahead.
+    fn get_last_date(&self) -> BusinessDate {
+        BusinessDate(self.message.today.0.saturating_add(2))
+    }
+
     /// A `UETR` identifies one payment on any date. The claims of all periods are in one lane, so of two concurrent
     /// ones, the later finds the earlier.
     async fn search_other_periods(&mut self, steps: &mut [Step]) -> Result<(), String> {
-        // Another time zone's date is at most 2 days ahead.
-        let days =
-            (0..=self.message.today.0.saturating_add(2)).step_by(CLAIM_PERIOD_DAY_COUNT.into());
+        let days = (0..=self.get_last_date().0).step_by(CLAIM_PERIOD_DAY_COUNT.into());
         let dates = Vec::from_iter(days.map(|day| get_claim_period_end(BusinessDate(day))));
         let marker_ids = Vec::from_iter(dates.iter().map(|date| date.scope_id(PERIOD_MARKER_ID)));
         for (date, status) in dates.into_iter().zip(self.order.look_up_ids(&marker_ids).await?) {

@@ -3,14 +3,13 @@
 //! `claims` makes all versions of a transfer agree on that ID. `payments` then reads what the order has under it, and
 //! under the IDs that release 0.4.0 or a cancellation may have used, which wrote no claims. `unclaimed` finds the versions
 //! that none of these IDs leads to, and `markers` records the references that have no claim. `admission` runs first, and
-//! keeps a version that cannot be paid from claiming its references. `equal_transfers` and `other_dates` find the versions
-//! that may or may not be resends.
+//! keeps a version that cannot be paid from claiming its references. `equal_transfers` finds the versions that may
+//! be resends of either of two transfers.
 
 mod admission;
 mod claims;
 mod equal_transfers;
 mod markers;
-mod other_dates;
 mod payments;
 mod unclaimed;
 

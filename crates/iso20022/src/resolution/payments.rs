@@ -12,7 +12,7 @@ use crate::{Message, TransferOutcome};
 
 /// A dated `UETR` or an `InstrId` without a claim is searched this many days before and after its settlement date.
 const UNCLAIMED_DAY_COUNT: u16 = 7;
-pub(super) const NEW_REFERENCES_ADVICE: &str =
+const NEW_REFERENCES_ADVICE: &str =
     "if this is another payment, send it with a new TxId, UETR and InstrId";
 
 /// An ordered transaction that may be the payment of a search.

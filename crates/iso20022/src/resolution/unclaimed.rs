@@ -53,7 +53,6 @@ impl<O: Order> Resolver<'_, O> {
         let mut doubts = Doubts::from_iter(
             doubts.filter_map(|(index, search)| Some((index, search.doubt.clone()?))),
         );
-        doubts.extend(self.find_versions_of_other_dates(searches).await?);
         for (index, position) in self.find_rival_markers(searches).await? {
             let doubt = format!(
                 "it has only an InstrId, which a transfer with a UETR or TxId had at position {position}, and may \
