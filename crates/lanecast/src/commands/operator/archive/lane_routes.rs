@@ -15,6 +15,8 @@ use lanecast_protocol::{
 use lanecast_setup::Registry;
 
 const SAMPLE_BLOCK_COUNT: u64 = 32;
+/// If the sample lacks the banks of some region, up to this many consecutive blocks are read.
+const SCANNED_BLOCK_COUNT_MAX: usize = 1024;
 /// A change moves many IDs of each bank that it affects, so the start of each batch suffices.
 const SAMPLE_TRANSACTION_COUNT: usize = 16;
 const SETTING: FixedSetting = FixedSetting::HomeRegions;
@@ -29,8 +31,10 @@ pub struct RouteCheck<'a> {
     first_position: Position,
     has_registry: bool,
     is_recorded: bool,
-    /// Whether the archive has IDs whose batches are pruned, or are before `first_position`.
+    /// Whether the archive has IDs whose batches are pruned, were not read, or are before `first_position`.
     has_unchecked_ids: bool,
+    /// The error of the first block that could not be read.
+    block_error: Option<String>,
     /// For each bank of the registry: its home region, and the number of its checked transactions.
     checked_counts: HashMap<ClientId, (String, usize)>,
 }
@@ -57,6 +61,7 @@ impl<'a> RouteCheck<'a> {
             has_registry,
             is_recorded: false,
             has_unchecked_ids: false,
+            block_error: None,
             checked_counts,
         }
     }
@@ -120,10 +125,11 @@ impl<'a> RouteCheck<'a> {
         );
         ensure!(
             self.is_recorded || self.covers_all_ids(),
-            "lanes[].home_region cannot be checked: the archive lacks {}, and has too few batches of \
+            "{}lanes[].home_region cannot be checked: the archive lacks {}, and has too few batches of \
              some region's banks. With another value, retries would be paid again. Take the \
              home_region of each lane, in order, from a cluster file that the nodes have used, and \
              pass them as --home-regions REGION,REGION,...",
+            self.block_error.as_ref().map(|error| format!("{error}; and ")).unwrap_or_default(),
             SETTING.get_name()
         );
         Ok(())
@@ -166,14 +172,35 @@ impl<'a> RouteCheck<'a> {
         Ok(())
     }
 
-    /// It skips damaged and pruned blocks: the reader that needs one reports it.
     async fn check_sample(&mut self, archive: &Archive, head: &Arc<Segment>) -> Result<()> {
         let start = archive.retry_request(|| archive.read_archive_start()).await?;
         let start = start.map_or(Position(0), |start| start.position).max(self.first_position);
-        self.has_unchecked_ids = start > Position(0);
+        let stride =
+            (head.get_end_position().0.saturating_sub(start.0) / SAMPLE_BLOCK_COUNT).max(1);
+        self.check_blocks(archive, head, start, stride).await?;
+        if !self.covers_all_ids() && stride > 1 {
+            // The scan reads some blocks again.
+            self.checked_counts.values_mut().for_each(|(_, count)| *count = 0);
+            self.check_blocks(archive, head, start, 1).await?;
+        }
+        Ok(())
+    }
+
+    /// Checks the blocks that have every `stride`th position from `start` on, and sets `has_unchecked_ids`. It skips
+    /// damaged and pruned blocks: the reader that needs one reports it.
+    async fn check_blocks(
+        &mut self,
+        archive: &Archive,
+        head: &Arc<Segment>,
+        start: Position,
+        stride: u64,
+    ) -> Result<()> {
         let (mut position, end) = (start.0, head.get_end_position().0);
-        let stride = (end.saturating_sub(position) / SAMPLE_BLOCK_COUNT).max(1);
-        while position < end {
+        let mut checked_end = 0;
+        for _ in 0..SCANNED_BLOCK_COUNT_MAX {
+            if position >= end {
+                break;
+            }
             let read_block = || async {
                 let segment = archive.find_segment(Position(position), head, head.clone()).await?;
                 let block =
@@ -181,13 +208,20 @@ impl<'a> RouteCheck<'a> {
                 archive.read_block(&segment, block).await
             };
             let batches = match archive.retry_request(read_block).await {
-                Err(error) if error.is_invalid_object() => Vec::new(),
+                Err(error) if error.is_invalid_object() => {
+                    self.block_error.get_or_insert(error.to_string());
+                    Vec::new()
+                }
                 result => result?,
             };
             batches.iter().try_for_each(|archived| self.check_batch(archived))?;
             let block_end = batches.last().map_or(0, |archived| archived.get_end_position().0);
+            if batches.first().is_some_and(|archived| archived.first_position.0 <= checked_end) {
+                checked_end = block_end;
+            }
             position = block_end.max(position + stride);
         }
+        self.has_unchecked_ids = start > Position(0) || checked_end < end;
         Ok(())
     }
 
@@ -205,7 +239,7 @@ fn is_timer(transaction: Transaction<'_>) -> bool {
 #[cfg(test)]
 mod tests {
     use lanecast_archive::SegmentContents;
-    use lanecast_protocol::{LaneConfig, Restore};
+    use lanecast_protocol::{LaneConfig, LaneId, Restore, ResultCode, Round};
 
     use super::*;
 
@@ -257,6 +291,58 @@ mod tests {
                 expected,
                 "{regions:?} {stated_regions:?}"
             );
+        }
+    }
+
+    /// The only block of client 2 is between two sampled positions.
+    #[tokio::test]
+    async fn block_that_the_sample_misses_is_read_or_leaves_the_regions_unconfirmed() {
+        let lanes = ["east", "west"].map(|region| LaneConfig {
+            home_region: region.to_owned(),
+            members: Vec::new(),
+            moves: Vec::new(),
+        });
+        let regions = vec!["east".to_owned(), "west".to_owned()];
+        let config = ClusterConfig { lanes: lanes.into(), regions, ..Default::default() };
+        for (earlier_block_count, quiet_lane, expected) in [
+            (1, 1, None),
+            (1, 0, Some("sends that ID to another lane")),
+            (SCANNED_BLOCK_COUNT_MAX + 1, 0, Some("has too few batches")),
+        ] {
+            let (archive, mut head) = (Archive::new_in_memory(), None::<Arc<Segment>>);
+            let blocks = std::iter::repeat_n((1, 0, 1), earlier_block_count);
+            for (client, lane, count) in blocks.chain([(2, quiet_lane, 1), (1, 0, 100)]) {
+                let transaction =
+                    Transaction { client_id: ClientId(client), id: b"a", payload: b"" };
+                let archived = ArchivedBatch {
+                    round: Round(head.as_ref().map_or(1, |head| head.sequence + 2)),
+                    first_position: head
+                        .as_ref()
+                        .map_or(Position(0), |head| head.get_end_position()),
+                    entry_hash: Default::default(),
+                    time: None,
+                    lane: Some(LaneId(lane)),
+                    batch: std::iter::repeat_n(transaction, count).collect(),
+                    results: vec![ResultCode::SUCCESS; count],
+                };
+                let mut contents = SegmentContents::default();
+                contents.end.entries.resize(2, Default::default());
+                contents.end.order_point.round = archived.round;
+                contents.end.order_point.position = archived.get_end_position();
+                let block = archive.write_block(config.cluster_id, vec![archived]).await;
+                contents.blocks.push(block.unwrap());
+                let segment = Segment::new(config.cluster_id, head.as_deref(), contents);
+                head = archive.append_segment(Arc::new(segment)).await.unwrap();
+            }
+            let mut routes = RouteCheck::new(&config, Some(Registry { certificates: Vec::new() }));
+            let client = ClientIdentity { client_id: ClientId(2), home_region: "west".to_owned() };
+            routes.routers.insert(client.client_id, vec![config.build_lane_router(&client)]);
+            routes.checked_counts.insert(client.client_id, (client.home_region, 0));
+            let result = routes.check_archive(&archive, &head.unwrap()).await;
+            let error = result.and_then(|()| routes.confirm_home_regions(None)).err();
+            let message = error.map(|error| error.to_string());
+            assert_eq!(message.is_some(), expected.is_some(), "{message:?}");
+            assert!(message.unwrap_or_default().contains(expected.unwrap_or_default()));
         }
     }
 }
