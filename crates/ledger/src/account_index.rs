@@ -20,6 +20,7 @@ const LONG_RANGE_LENGTH_MIN: u32 = 256;
 
 /// Consecutive account IDs with one owner and one currency. It is not empty and ends at or below `u64::MAX`.
 #[derive(Clone, Copy, Debug)]
+#[repr(C, packed(4))] // The table stores one for each account that is opened alone, beside 4 further bytes.
 pub(crate) struct AccountRange {
     pub first: AccountId,
     pub count: u32,

@@ -4,8 +4,8 @@
 //! through this module, which keeps [`Totals`] equal to the sums over the current rows. The totals
 //! therefore depend on the set of accounts only, not on the history or the row order.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Bound, Range};
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 use lanecast_protocol::{ClientId, prefetch_value};
 
@@ -15,6 +15,7 @@ use crate::frozen_rows::FrozenRows;
 use crate::interest::InterestRate;
 use crate::interest_kernel::PassSums;
 use crate::interest_pass::add_interest_to_rows;
+use crate::sorted_indexes::SortedIndexes;
 use crate::{ACCOUNT_COUNT_MAX, AMOUNT_MAX, AccountId, Currency};
 
 /// From this many rows on, the array has address space for all possible rows, because copying it to
@@ -85,7 +86,22 @@ pub(crate) struct StoredRange {
     pub first_row_index: u32,
 }
 
+/// Returns the owner and the last ID of the range at `index`.
+fn get_owned_key(ranges: &[StoredRange], index: u32) -> (ClientId, AccountId) {
+    let range = ranges[index as usize].range;
+    (range.owner, range.get_last())
+}
+
 impl StoredRange {
+    /// Requires that the last ID is at least `start`.
+    fn skip_ids_below(mut self, start: AccountId) -> StoredRange {
+        let offset = start.0.saturating_sub(self.range.first.0);
+        self.range.first.0 += offset;
+        self.range.count -= offset as u32;
+        self.first_row_index += offset as u32;
+        self
+    }
+
     pub fn iter_handles(self) -> impl Iterator<Item = AccountHandle> {
         let AccountRange { owner, currency, .. } = self.range;
         (self.range.iter_ids().zip(self.first_row_index..))
@@ -102,10 +118,10 @@ pub(crate) struct AccountTable {
     has_currencies: bool,
     /// In row order: each range holds the `count` rows after those of the previous one.
     ranges: Vec<StoredRange>,
-    /// The index in `ranges` of each range, by its first ID.
-    range_indexes: BTreeMap<AccountId, u32>,
-    /// The owner and the last ID of each range.
-    owned_ranges: BTreeSet<(ClientId, AccountId)>,
+    /// The index in `ranges` of each range, by its last ID.
+    range_indexes: SortedIndexes<AccountId>,
+    /// The same, by its owner and its last ID.
+    owned_ranges: SortedIndexes<(ClientId, AccountId)>,
     index: AccountIndex,
     totals: Totals,
     block_checksums: BlockChecksums,
@@ -141,7 +157,7 @@ impl AccountTable {
     /// A damaged key of the index hides its account, and no checksum is read then.
     #[cold]
     fn assert_absent(&self, id: AccountId) {
-        if self.iter_ranges_from(id).next().is_some_and(|stored| stored.range.first == id) {
+        if self.iter_ranges_from(id).next().is_some_and(|stored| { stored.range.first } == id) {
             panic_on_damaged_index(id);
         }
     }
@@ -210,17 +226,9 @@ impl AccountTable {
 
     /// Returns the accounts from the ID `start` on, in ascending ranges.
     pub fn iter_ranges_from(&self, start: AccountId) -> impl Iterator<Item = StoredRange> {
-        let preceding = self.range_indexes.range(..=start).next_back();
-        let following = self.range_indexes.range((Bound::Excluded(start), Bound::Unbounded));
-        let ranges = preceding.into_iter().chain(following);
-        let ranges = ranges.map(|(_, &index)| self.ranges[index as usize]);
-        ranges.filter(move |stored| stored.range.get_last() >= start).map(move |mut stored| {
-            let offset = start.0.saturating_sub(stored.range.first.0);
-            stored.range.first.0 += offset;
-            stored.range.count -= offset as u32;
-            stored.first_row_index += offset as u32;
-            stored
-        })
+        let get_key = |index| get_owned_key(&self.ranges, index).1;
+        let indexes = self.range_indexes.iter_from(start, get_key);
+        indexes.map(move |index| self.ranges[index as usize].skip_ids_below(start))
     }
 
     /// Returns the ranges of `owner` from the ID `start` on, in ascending order.
@@ -229,11 +237,11 @@ impl AccountTable {
         owner: ClientId,
         start: AccountId,
     ) -> impl Iterator<Item = StoredRange> {
-        let lasts = self.owned_ranges.range((owner, start)..=(owner, AccountId(u64::MAX)));
-        lasts.filter_map(move |&(_, last)| {
-            let (&first, _) = self.range_indexes.range(..=last).next_back()?;
-            self.iter_ranges_from(first.max(start)).next()
-        })
+        let get_key = |index| get_owned_key(&self.ranges, index);
+        let indexes = self.owned_ranges.iter_from((owner, start), get_key);
+        let ranges = indexes.map(|index| self.ranges[index as usize]);
+        (ranges.take_while(move |stored| stored.range.owner == owner))
+            .map(move |stored| stored.skip_ids_below(start))
     }
 
     /// Keeps the current value of each row until `read_frozen_rows` has read it.
@@ -260,9 +268,13 @@ impl AccountTable {
         self.rows.extend(accounts);
         assert_eq!(self.rows.len() - first_row_index, range.count as usize, "range={range:?}");
         self.index.insert_range(range, first_row_index as u32);
-        self.range_indexes.insert(range.first, self.ranges.len() as u32);
-        self.owned_ranges.insert((range.owner, range.get_last()));
-        self.ranges.push(StoredRange { range, first_row_index: first_row_index as u32 });
+        let (range_index, ranges) = (self.ranges.len() as u32, &mut self.ranges);
+        if ranges.len() >= FULL_RESERVATION_ROW_COUNT {
+            ranges.reserve_exact(ACCOUNT_COUNT_MAX - ranges.len());
+        }
+        ranges.push(StoredRange { range, first_row_index: first_row_index as u32 });
+        self.range_indexes.insert_index(range_index, |index| get_owned_key(ranges, index).1);
+        self.owned_ranges.insert_index(range_index, |index| get_owned_key(ranges, index));
         self.block_checksums.extend_to(self.rows.len());
         self.reserved_blocks.resize(self.rows.len().div_ceil(BLOCK_ROW_COUNT), Box::default());
         self.has_currencies |= range.currency != Currency::NONE;

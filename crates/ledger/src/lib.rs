@@ -51,6 +51,7 @@ mod rejection;
 mod sharded_map;
 mod snapshot;
 mod sorted_ids;
+mod sorted_indexes;
 mod state;
 mod statement;
 mod statement_batch;
