@@ -111,7 +111,18 @@ impl Connection {
         &mut self,
         silence_timeout: Duration,
     ) -> Option<Result<Response, String>> {
+        self.read_with_timeouts(silence_timeout, silence_timeout).await
+    }
+
+    /// Does what `read_unless_silent` does, with `start_timeout` before a frame and `frame_timeout` within one.
+    pub async fn read_with_timeouts(
+        &mut self,
+        start_timeout: Duration,
+        frame_timeout: Duration,
+    ) -> Option<Result<Response, String>> {
         loop {
+            let silence_timeout =
+                if self.has_partial_frame() { frame_timeout } else { start_timeout };
             let is_first_half = self.segment_count.is_none();
             let delay = if is_first_half { silence_timeout / 2 } else { silence_timeout };
             let expiry = self.confirmation_time.unwrap_or(self.activity.0 + delay);

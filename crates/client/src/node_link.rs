@@ -20,6 +20,9 @@ use lanecast_client_core::{compute_rotation, rank_by_distance};
 /// A replica that sends no byte for this long is replaced. It exceeds the 2 s for which a replica
 /// holds a query that waits for a position.
 const SILENCE_TIMEOUT_MAX: Duration = Duration::from_millis(2500);
+/// The initial silence timeout before a query's answer starts. A replica that works on it sends receipts, so
+/// one that is silent is paused, cut off or behind, and another can answer within 2 s.
+const QUERY_START_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The least initial silence timeout of a query. Above it, half of a short deadline is left for another
 /// replica.
 const QUERY_SILENCE_TIMEOUT_MIN: Duration = Duration::from_millis(300);
@@ -293,6 +296,10 @@ impl NodeLink {
             Request::LookUp { .. } | Request::Head => GATEWAY_SILENCE_TIMEOUT,
             _ => (self.deadline / 2).clamp(QUERY_SILENCE_TIMEOUT_MIN, SILENCE_TIMEOUT_MAX),
         };
+        let start_timeout = match self.role {
+            Role::Replica => initial_timeout.min(QUERY_START_TIMEOUT),
+            _ => initial_timeout,
+        };
         loop {
             self.connection
                 .take_if(|(_, connection)| self.dialer.has_ended_epoch(connection.epoch));
@@ -319,9 +326,9 @@ impl NodeLink {
                 }
             };
             let endpoint = *endpoint;
-            let silence_timeout =
-                SILENCE_TIMEOUT_MAX.min(initial_timeout * (1 << self.silence_count.min(2)));
-            let response = connection.read_unless_silent(silence_timeout).await;
+            let [silence_timeout, frame_timeout] = [start_timeout, initial_timeout]
+                .map(|timeout| SILENCE_TIMEOUT_MAX.min(timeout * (1 << self.silence_count.min(2))));
+            let response = connection.read_with_timeouts(silence_timeout, frame_timeout).await;
             let is_refused = matches!(response, Some(Ok(Response::Error { .. })));
             let cause = match response {
                 Some(Ok(Response::TailPing)) => {

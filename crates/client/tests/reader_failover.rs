@@ -145,6 +145,17 @@ async fn a_query_with_a_short_deadline_leaves_a_replica_that_holds_it() {
     assert_eq!(answer.unwrap().position, Position(100));
 }
 
+#[tokio::test]
+async fn a_query_leaves_a_replica_that_has_fallen_silent_within_2_s() {
+    let (cluster, config) = create_cluster();
+    let _silent = cluster.start_node(Role::Replica, 0, |_, _| Vec::new());
+    let _replica = start_replica_with_history(&cluster, 1, 0);
+    let mut reader = open_reader(&cluster, config, 30);
+    let query = async { reader.query(Position(0), b"").await.unwrap() };
+    let duration = measure_running_time(Box::pin(query)).await;
+    assert!(duration < Duration::from_secs(2), "duration={duration:?}");
+}
+
 /// Returns the duration of `future`, rounded up, without the time for which this thread was stalled.
 async fn measure_running_time(mut future: impl Future + Unpin) -> Duration {
     let (mut ticks, mut duration) = (interval(Duration::from_millis(20)), Duration::ZERO);
