@@ -77,6 +77,7 @@ Not tried, in order of the expected gain:
 1. A replica that finds its peers behind probes four more every 100 ms, and each probe subscribes for 1 s. Under overload it thus gets hashes from up to 52 peers instead of 2. A probe should not subscribe.
 2. Those links never close: 60 replicas held 3,350 connections across regions, with and without shards. Locally all go to one port of the link emulator. Of three runs of an earlier commit at 400,000, one did not
    finish its start within 100 s, and the next spent 2.5% of the machine searching for free ports. Both had shards; the cause of the first is not known.
+   Since then probes only poll, and a replica closes a control link to another one that was unused for a minute (`replica_closes_an_unused_link_to_a_replica_and_dials_it_again`). No fleet was measured again.
 3. The check of the ledger's blocks is 6% of a replica's thread, and decompression 9%, at 60,000 tx/s.
 
 ## Dividing the archive: a design, not built

@@ -34,6 +34,8 @@ const REDIAL_DELAY_PERMANENT: Duration = Duration::from_secs(1);
 pub(super) struct Link {
     shared: Arc<SharedConnection>,
     is_eager: Arc<AtomicBool>,
+    /// Whether a message was queued since the last `take_use`.
+    is_used: bool,
     queue_bytes_max: usize,
     task: JoinHandle<()>,
 }
@@ -53,15 +55,29 @@ impl Link {
             Channel::Control => CONTROL_QUEUE_BYTES_MAX,
             Channel::Bulk | Channel::Feed(_) => BULK_QUEUE_BYTES_MAX,
         };
-        Link { shared, is_eager, queue_bytes_max, task: tokio::spawn(task.maintain_connection()) }
+        Link {
+            shared,
+            is_eager,
+            is_used: true,
+            queue_bytes_max,
+            task: tokio::spawn(task.maintain_connection()),
+        }
     }
 
     /// Queues `message` unless the queue is full. Returns the connection if it now needs a flush.
-    pub fn queue_message(&self, message: NodeMessage) -> Option<Arc<SharedConnection>> {
+    pub fn queue_message(&mut self, message: NodeMessage) -> Option<Arc<SharedConnection>> {
+        self.is_used = true;
         self.shared.receipts.record_data();
         let mut state = self.shared.lock_state();
         (state.get_queued_bytes() < self.queue_bytes_max && state.queue_message(message))
             .then(|| self.shared.clone())
+    }
+
+    /// Returns whether the link is eager, has queued messages, or was used since the last call.
+    pub fn take_use(&mut self) -> bool {
+        std::mem::take(&mut self.is_used)
+            || self.is_eager.load(Ordering::Relaxed)
+            || self.shared.lock_state().get_queued_bytes() > 0
     }
 
     pub fn is_connected(&self) -> bool {

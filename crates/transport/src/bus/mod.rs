@@ -18,7 +18,7 @@ mod upload_receipts;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
 use lanecast_protocol::{
@@ -47,6 +47,8 @@ const RECEIVE_BYTES_MAX: usize = 8 << 20;
 const SESSION_QUEUE_BYTES_MAX: usize = 32 << 20;
 /// No session with fewer bytes queued is closed for the sum of all queues.
 const EVICTED_QUEUE_BYTES_MIN: usize = 64 << 10;
+/// A replica closes a control link to another one after one to two such intervals without a message.
+const LINK_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 /// An authenticated connection on its way from the listener to a role.
 pub(crate) struct AcceptedConnection {
@@ -87,6 +89,7 @@ impl BusHandle {
 pub struct Bus {
     handle: BusHandle,
     links: HashMap<(Endpoint, Channel), Link>,
+    next_link_check: Instant,
     /// Connections from nodes have IDs too, which the role never sees.
     inbound: HashMap<SessionId, InboundConnection>,
     ready_list: Arc<ReadyList>,
@@ -109,6 +112,7 @@ impl Bus {
             response_budget: ResponseBudget::default(),
             handle,
             links: HashMap::new(),
+            next_link_check: Instant::now() + LINK_CHECK_INTERVAL,
             inbound: HashMap::new(),
             ready_list: Arc::default(),
             class_poller: ClassPoller::default(),
@@ -179,6 +183,22 @@ impl Bus {
             self.close_largest_sessions();
         }
         outbox.closed_sessions.drain(..).for_each(|session| self.close_session(session));
+        if self.handle.role == Role::Replica && Instant::now() >= self.next_link_check {
+            self.close_unused_links();
+        }
+    }
+
+    pub fn count_connected_links(&self) -> usize {
+        self.links.values().filter(|link| link.is_connected()).count()
+    }
+
+    /// Closes the control links to replicas that have carried nothing since the last call. A replica whose peers
+    /// lag asks all others for their hashes, and would otherwise keep a connection to each.
+    pub fn close_unused_links(&mut self) {
+        self.next_link_check = Instant::now() + LINK_CHECK_INTERVAL;
+        self.links.retain(|&(destination, channel), link| {
+            destination.role != Role::Replica || channel != Channel::Control || link.take_use()
+        });
     }
 
     /// Keeps a connection to `destination` established from now on, also while it is unused.
@@ -247,7 +267,7 @@ impl Bus {
         is_over_limit
     }
 
-    fn get_or_start_link(&mut self, destination: Endpoint, channel: Channel) -> &Link {
+    fn get_or_start_link(&mut self, destination: Endpoint, channel: Channel) -> &mut Link {
         let BusHandle { role, watch, .. } = &self.handle;
         (self.links.entry((destination, channel)))
             .or_insert_with(|| Link::start(watch.clone(), *role, destination, channel))

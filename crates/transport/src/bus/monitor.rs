@@ -260,7 +260,7 @@ impl Bus {
             && view.config.nodes.iter().any(|node| node.roles.contains(&Role::Replica));
         let contact_time =
             if needs_results { monitor.head.1.min(monitor.results.0) } else { monitor.head.1 };
-        let link_count = self.links.values().filter(|link| link.is_connected()).count();
+        let link_count = self.count_connected_links();
         let expiry = view.credentials.get_expiry().duration_since(UNIX_EPOCH);
         let now = read_clock();
         ProcessStatus {

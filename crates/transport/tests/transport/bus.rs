@@ -140,3 +140,20 @@ async fn an_oversized_message_is_not_delivered() {
     let last_message = build_bulk(1, Batch::default());
     assert_eq!(resend_until_received(&mut east, &mut west, last_message).await, []);
 }
+
+#[tokio::test]
+async fn replica_closes_an_unused_link_to_a_replica_and_dials_it_again() {
+    let replica = Endpoint { node: NodeId(3), role: Role::Replica };
+    let cluster = TestCluster::create();
+    let (mut sender, mut lane) = (cluster.start_role(replica), cluster.start_role(WEST_LANE));
+    sender.send_messages(WEST_LANE, [build_control(0)]);
+    lane.receive_messages(1).await;
+    for number in 1..3 {
+        sender.send_messages(replica, [build_control(number)]);
+        assert_eq!(sender.receive_messages(1).await, [(replica, build_control(number))]);
+        for expected_count in [2, 1] {
+            sender.bus.close_unused_links();
+            assert_eq!(sender.bus.count_connected_links(), expected_count);
+        }
+    }
+}
