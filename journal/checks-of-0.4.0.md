@@ -100,6 +100,8 @@ In both, nodes only wait: no disk lost synced data, and no answer was wrong. The
 
 ### A delayed feed request leaves a cursor behind the trimmed log
 
+[Fixed since](bugs/feeds-never-catch-up.md).
+
 Seed 4109139 has lanes of one member, two replicas and `log_retention_s = 0`. Its faults are within the fault model.
 
 1. The link from a replica to lane 0's member stalls for 1.6 s, in that direction only. The replica receives entries through index 202, until its lease of 1 s expires.

@@ -16,7 +16,7 @@ Each of the three had passed its own scenarios. Together, on `502d1065`, three o
 Seed 9576 stopped a lane: its new leader lost power in the middle of a move, two more moves of that lane followed, and the node had no proof of its disk. It resembles [the outages after cancelled moves](checks-of-0.4.0.md#30000-new-simulator-seeds), and was not analysed further.
 **It is not fixed.** The changes above alter that seed's course, so it fails only on `502d1065`.
 
-Seed 7553 fails since these changes, and is an expected failure. Two members have disks of 640 ms and no cache. The replicas of their regions advance by under a second of the order in 15 s, although the third member is fast. One replica's trace shows
+Seed 7553 failed after these changes; [it is fixed now](bugs/feeds-never-catch-up.md), and the inference below was wrong. Two members have disks of 640 ms and no cache. The replicas of their regions advance by under a second of the order in 15 s, although the third member is fast. One replica's trace shows
 about 70 ranges per lane, requested from the two slow members in turn. Inference: a backlog's delivery timeout is shorter than a read, so each is abandoned. Whether 0.4.0 does the same was not tested, and no fix was tried.
 
 Several scenarios of overload pass with their own seed and fail with others: [one in 16](leader-credit.md), and for `node_with_too_little_cpu_gives_up_its_lanes` 6 in 24. Any change of the timing can therefore fail them.

@@ -232,7 +232,7 @@ impl FeedSet {
         self.handle_heartbeat(source);
         let Some(feed) = self.lanes.get_mut(&lane) else { return false };
         self.next_assignment = self.detector_clock.get_time();
-        feed.handle_trim(self.next_assignment, source, first_index);
+        feed.handle_trim(self.next_assignment, source, first_index, &mut self.sources);
         first_index > feed.buffer.get_committed().index.next()
     }
 

@@ -29,6 +29,8 @@ pub(super) struct LaneFeed {
     trial: Option<Trial>,
     /// The sources whose next request asks what they hold of this lane.
     probed_sources: Vec<Endpoint>,
+    /// Since when those have been asked for overdue entries.
+    search_start: Option<DetectorTime>,
     /// What was committed at the last feed error.
     committed_at_error: Option<EntryId>,
     /// The last committed index, and since when the lane has waited for the next one.
@@ -54,6 +56,7 @@ impl LaneFeed {
             buffer,
             credit,
             route,
+            search_start: None,
             committed_at_error: None,
             has_backlog: false,
         }
@@ -179,8 +182,23 @@ impl LaneFeed {
     }
 
     /// Records that `source` has no entry below `first_index`.
-    pub fn handle_trim(&mut self, time: DetectorTime, source: Endpoint, first_index: LogIndex) {
+    pub fn handle_trim(
+        &mut self,
+        time: DetectorTime,
+        source: Endpoint,
+        first_index: LogIndex,
+        sources: &mut Sources,
+    ) {
         self.route.record_miss(time, source, first_index);
+        // The source has the next entry, so its cursor is behind the lane, as after a delayed request. Only a
+        // new range moves it.
+        if first_index <= self.buffer.get_committed().index.next()
+            && let Some(range) =
+                find_range(&mut self.range, &mut self.trial, |range| range.source == source)
+        {
+            range.restart(&self.buffer, sources);
+            sources.get_source(source).schedule_request();
+        }
     }
 
     /// Frees the credit of the entries through `round` and returns its size.

@@ -73,6 +73,13 @@ impl Candidate {
         })
     }
 
+    /// Returns whether the first answer to the probes since `start` is neither received nor overdue.
+    pub fn is_answer_pending(&self, start: DetectorTime, demand: Demand) -> bool {
+        self.is_usable(demand)
+            && self.holding.as_ref().is_none_or(|(_, time)| *time < start)
+            && demand.time < start + demand.sources.get_probe_timeout(self.source)
+    }
+
     /// Returns whether the source has just reported that its log starts after the next entry.
     pub fn has_trimmed_entry(&self, demand: Demand) -> bool {
         let holding = self.find_recent_holding(demand);

@@ -90,6 +90,11 @@ impl Sources {
         self.failure_timeout / 2
     }
 
+    /// Returns the time in which an urgent probe is sent to `endpoint` and answered.
+    pub fn get_probe_timeout(&self, endpoint: Endpoint) -> Duration {
+        self.round_trips[&endpoint.node] + self.failure_timeout
+    }
+
     /// Returns whether `endpoint` has sent nothing for its shortest silence timeout at `time`.
     pub fn has_gap(&self, endpoint: Endpoint, time: DetectorTime) -> bool {
         let source = self.by_endpoint.get(&endpoint);

@@ -66,6 +66,26 @@ fn check_slow_member(inject_fault: fn(&mut Cluster, NodeId)) {
     }
 }
 
+/// The slow members answer each probe before the distant one does.
+#[test]
+fn backlog_leaves_two_near_members_with_slow_reads_for_a_distant_one() {
+    let settings = Settings { log_cache_mib: 0, ..Topology::default().settings };
+    let mut cluster = start_cluster(Topology { settings, ..Topology::default() });
+    let [_, west, central] = get_members(&cluster);
+    let replica = cluster.list_nodes_with_role(Role::Replica)[2];
+    cluster.pause_node(replica);
+    cluster.run_for(4 * SECOND);
+    cluster.stop_load();
+    cluster.run_for(SECOND);
+    [west, central].into_iter().for_each(|node| cluster.set_disk_latency(node, 4 * SECOND));
+    cluster.resume_node(replica);
+    let head = cluster.get_order().len() as u64;
+    cluster.wait_until(8 * SECOND, "the catch-up", |cluster| {
+        cluster.get_applied_position(replica).0 >= head
+    });
+    assert_recovery(&mut cluster);
+}
+
 #[test]
 fn replicas_avoid_a_paused_member() {
     check_slow_member(Cluster::pause_node);
@@ -403,14 +423,14 @@ fn forwarders_that_send_slowly_delay_no_other_replica() {
     check_slow_forwarders(faulty_limits, NodeLimits::default());
 }
 
-/// A known issue: a probe does not show how much a forwarder can send. Only some seeds show it, and the
+/// A known issue: a probe does not show how much a forwarder can send. About one seed in 50 shows it, and the
 /// first of those ends the test.
 #[test]
 #[ignore = "takes 15 s per seed"]
 #[should_panic(expected = "the other replicas have lag=")]
 fn forwarders_that_send_slowly_delay_no_other_replica_on_limited_links() {
     let faulty_limits = NodeLimits { cpu_bytes_per_s: None, ..build_link_limits(25) };
-    for seeds in Vec::from_iter(1..=48).chunks(8) {
+    for seeds in Vec::from_iter(1..=192).chunks(8) {
         std::thread::scope(|scope| {
             let check_seed = |&seed| {
                 scope.spawn(move || {

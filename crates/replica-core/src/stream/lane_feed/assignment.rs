@@ -34,11 +34,13 @@ impl LaneFeed {
     pub fn assign_ranges(&mut self, time: DetectorTime, sources: &mut Sources) {
         self.poll_deadlines(time, sources);
         self.evaluate_trial(time, sources);
-        let mut probed = Vec::new();
+        let (mut probed, search_start) = (Vec::new(), self.search_start.take().unwrap_or(time));
         match self.find_fault(&self.range, self.build_demand(time, sources)) {
             // It fetches these entries in any case, and replaces its own sources.
             Some(SourceChange::Late) if self.route.is_own_forwarder(self.range.source) => {}
-            Some(SourceChange::Late) => self.request_overdue_entries(time, &mut probed, sources),
+            Some(SourceChange::Late) => {
+                self.request_overdue_entries((search_start, time), &mut probed, sources)
+            }
             Some(cause) => self.replace_source(time, cause, sources),
             None => self.start_trial(time, &mut probed, sources),
         }
@@ -128,7 +130,7 @@ impl LaneFeed {
     /// Asks a source that holds the overdue entries for them. Adds those that might to `probed`.
     fn request_overdue_entries(
         &mut self,
-        time: DetectorTime,
+        (search_start, time): (DetectorTime, DetectorTime),
         probed: &mut Vec<Endpoint>,
         sources: &mut Sources,
     ) {
@@ -166,8 +168,22 @@ impl LaneFeed {
         });
         probed.extend(faster.clone().map(|candidate| candidate.source));
         let index = target_index.min(LogIndex(self.range.last_index.0 + LEAD_ENTRY_COUNT + 1));
-        let holders = faster.clone().filter(|candidate| candidate.is_holder(index, demand));
-        let Some(holder) = select_source(holders, demand) else {
+        // The nearest source answers first. A backlog waits for a better one, or it would never leave two near ones.
+        let is_awaited = |candidate: &Candidate| {
+            demand.has_backlog && candidate.is_answer_pending(search_start, demand)
+        };
+        let holders = (faster.clone())
+            .filter(|candidate| candidate.is_holder(index, demand) || is_awaited(candidate));
+        let holder = select_source(holders, demand);
+        let is_holder = |other: &Candidate| other.is_holder(index, demand);
+        if holder.is_some()
+            && !faster.clone().any(|other| Some(other.source) == holder && is_holder(other))
+        {
+            self.search_start = Some(search_start);
+            return;
+        }
+        let Some(holder) = holder else {
+            self.search_start = Some(search_start);
             // A former member answers, but its log has ended. If the others have trimmed the next
             // entry, they must be asked for it: only `FeedTrimmed` leads to a snapshot or the archive.
             let trimmed = faster.filter(|candidate| candidate.has_trimmed_entry(demand));
