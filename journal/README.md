@@ -201,8 +201,6 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Leaders change without end on a starved fleet of five members](bug-full-size-churn.md)
 - [One damaged page on each member lost a lane's trimmed IDs](bug-id-index-is-never-scrubbed.md)
 - [A crash beside a member that catches up](bug-lagging-voter-delays-failover.md)
-- [The lanes' disks fill although trimming is on](bug-lane-disks-fill.md)
-- [Two documented limits do not hold](bug-limits-of-policies-and-accounts.md)
 - [A 0.4.0 command pays without claims after the upgrade](bug-previous-client-pays-without-claims.md)
 - [A second disk fault during a catch-up stops a lane](bug-second-disk-fault-stops-lane.md)
 - [`peak.toml` stalls for seconds without a fault](bug-stalls-at-peak-load.md)
@@ -222,6 +220,12 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [With shards, a subscription to an idle order got no line](bugs/idle-shard-sends-no-progress.md)
 - [A transfer was not recognized by its `InstrId`](bugs/instruction-id-not-recognized.md)
 - [The resend of a settled transfer with a reused `InstrId` was rejected](bugs/instruction-resend-rejected.md)
+- [The lanes' disks filled although trimming was on](bugs/lane-disks-fill.md)
+- [Results waited for a third replica in three further cases](bugs/results-wait-for-third-replica.md)
+- [An account that is opened alone took 147 bytes](bugs/single-accounts-exceed-memory.md)
+- [A read waited 2.5 s for a paused replica](bugs/read-waits-for-paused-replica.md)
+- [Many ID policies stalled the order](bugs/id-policies-stall-lanes.md)
+- [Replicas stayed behind without a lasting fault](bugs/feeds-never-catch-up.md)
 - [A late pacs.008 made a cancelled ID `invalid`](bugs/late-pacs008-hides-cancellation.md)
 - [A leader's `busy` shrank no window](bugs/leader-refusals-shrink-no-window.md)
 - [A `MsgId` made a cancelled ID `invalid`](bugs/message-id-hides-cancellation.md)

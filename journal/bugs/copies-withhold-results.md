@@ -24,6 +24,6 @@
   pretend to trim, so they now also refuse a copy's probe. Random runs have a new last phase, in which two of at least three replicas must give results. Without the fix, 26 of the
   seeds 0 to 599 fail in it.
 - **Limit.** With `"discard"` and `log_retention_s` below `snapshot_interval_s`, the lanes may trim up to a snapshot that only two replicas were asked for. If both then fail,
-  no independent state exists for an emptied replica. A restart of the survivor then loses its state too. Seeds 1905 and 7616 showed that, and the phase accepts a wait in exactly that case.
+  no independent state exists for an emptied replica. A restart of the survivor then loses its state too. Seeds 1905 and 7616 showed that. [It is fixed now](results-wait-for-third-replica.md).
 - **Cost.** One more snapshot on the disk while nothing confirms a replica, and the initial state's bytes in memory. A replica that is added beside a single one replays the archive,
   where it used to copy; results wait until it has caught up.

@@ -6,4 +6,4 @@
 - **Fix.** The copy first reads every block from its confirmed start to the archive's end, without applying any. A peer's confirmed snapshot is downloaded first in this case too.
 - **Test.** `copy_keeps_the_last_state_while_the_archive_cannot_be_replayed`, with a missing block and with a pruned archive.
 - **Cost.** A copy reads that part of the archive twice.
-- **Limit.** A copy loads no checkpoint, since it cannot test one. If the archive is pruned beyond every confirmed snapshot, it waits for a third replica, or until its directory is emptied.
+- **Limit.** A copy loaded no checkpoint, and so waited beside a pruned archive. [It does now](results-wait-for-third-replica.md).

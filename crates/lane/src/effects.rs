@@ -92,6 +92,8 @@ pub enum Completion {
     },
     Maintained {
         is_scrubbed: bool,
+        /// Whether the write-ahead log will soon wait for free space, unless it is trimmed.
+        is_space_low: bool,
     },
     /// The result of [`IdCommand::ListDurable`].
     DurableIndexes(Vec<(LaneId, LogIndex)>),

@@ -106,14 +106,33 @@ pub fn find_date_refusal(
     date.is_too_far_after(time?).then_some(Refusal::DateTooFar)
 }
 
-/// Returns the union of what the members of `lanes` have committed.
-pub fn merge_committed_expiries(lanes: &[Lane]) -> IdExpiry {
-    let mut expiry = IdExpiry::default();
-    lanes.iter().for_each(|lane| expiry.merge_changes(get_committed_expiry(lane)));
-    expiry
+/// The union of what a node's members have committed. Each report of a replica is answered with it.
+#[derive(Default)]
+pub struct CommittedExpiries {
+    union: IdExpiry,
+    /// The number of policies of each lane that `union` covers. A lane never loses one.
+    policy_counts: Vec<usize>,
 }
 
-fn get_committed_expiry(lane: &Lane) -> &IdExpiry {
+impl CommittedExpiries {
+    /// Returns the union of `expiries`, in which each lane keeps its index. It reads only the policies of the
+    /// lanes that have new ones.
+    pub fn merge_expiries<'a>(
+        &mut self,
+        expiries: impl ExactSizeIterator<Item = &'a IdExpiry>,
+    ) -> IdExpiry {
+        self.policy_counts.resize(expiries.len(), 0);
+        for (expiry, merged_count) in expiries.zip(&mut self.policy_counts) {
+            let count = expiry.policies.as_slice().len();
+            let is_merged = std::mem::replace(merged_count, count) == count;
+            let policies = if is_merged { IdPolicies::default() } else { expiry.policies.clone() };
+            self.union.merge_changes(&IdExpiry { policies, ..*expiry });
+        }
+        self.union.clone()
+    }
+}
+
+pub fn get_committed_expiry(lane: &Lane) -> &IdExpiry {
     &lane.get_member().get_log().get_totals().id_expiry
 }
 
@@ -180,4 +199,26 @@ fn update_lanes(lanes: &mut [Lane], changes: &IdExpiry) -> Response {
     let list_state =
         |lane: &Lane| (lane.get_member().get_lane(), get_committed_expiry(lane).clone());
     Response::IdExpiries(lanes.iter().map(list_state).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::IdTime;
+
+    use super::*;
+
+    fn build_expiry(horizon: u64, client_ids: &[u32]) -> IdExpiry {
+        let policies = client_ids.iter().map(|&id| (ClientId(id), IdPolicy::UuidV7)).collect();
+        IdExpiry { horizon: IdTime(horizon), policies, ..IdExpiry::default() }
+    }
+
+    #[test]
+    fn union_reads_only_the_policies_of_lanes_that_have_new_ones() {
+        let mut expiries = CommittedExpiries::default();
+        let lanes = [build_expiry(5, &[1]), build_expiry(0, &[2])];
+        assert_eq!(expiries.merge_expiries(lanes.iter()), build_expiry(5, &[1, 2]));
+        // No lane replaces a policy. Client 9 shows whether its list is read.
+        let lanes = [build_expiry(7, &[9]), build_expiry(0, &[2, 3]), build_expiry(0, &[4])];
+        assert_eq!(expiries.merge_expiries(lanes.iter()), build_expiry(7, &[1, 2, 3, 4]));
+    }
 }

@@ -36,7 +36,7 @@ use crate::clock_sync::ClockSync;
 use crate::consensus::Member;
 use crate::disk_check::DiskCheck;
 use crate::effects::WalWrite;
-use crate::expiry::OperatorSessions;
+use crate::expiry::{CommittedExpiries, OperatorSessions};
 use crate::forward_filter::ForwardFilter;
 use crate::gateway_schedule::GatewaySchedule;
 use crate::group_commit::GroupCommit;
@@ -67,6 +67,7 @@ pub struct LaneHost {
     is_disk_full: bool,
     record_counts: RecordCountTable,
     maintenance: MaintenanceScheduler,
+    committed_expiries: CommittedExpiries,
     forward_filter: ForwardFilter,
     id_queries: IdQueries,
     operator_sessions: OperatorSessions,
@@ -123,7 +124,8 @@ impl LaneHost {
             directory_fingerprint: recovery.directory.fingerprint,
             is_disk_full: false,
             record_counts: RecordCountTable::default(),
-            maintenance: MaintenanceScheduler::new(&config, node.id, now),
+            maintenance: MaintenanceScheduler::new(&config, node.id, recovery.durable_indexes, now),
+            committed_expiries: CommittedExpiries::default(),
             forward_filter: ForwardFilter::default(),
             id_queries: IdQueries::default(),
             operator_sessions: OperatorSessions::default(),

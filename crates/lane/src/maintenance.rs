@@ -4,6 +4,7 @@
 //! synced and the ID index durably holds its batches. The log is trimmed only below a stored
 //! checkpoint, so a member always has each committed ID either in its log or in its ID index.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{
@@ -48,7 +49,7 @@ pub struct MaintenanceScheduler {
     pub retention: Retention,
     pub id_quorum: IdQuorum,
     /// The index of each lane's last checkpoint whose batches are durably in the ID index or in a gap.
-    durable_indexes: Vec<LogIndex>,
+    durable_indexes: BTreeMap<LaneId, LogIndex>,
     checkpoint_interval: Duration,
     next_checkpoint: Timestamp,
     next_poll: Timestamp,
@@ -60,11 +61,17 @@ pub struct MaintenanceScheduler {
 }
 
 impl MaintenanceScheduler {
-    pub fn new(config: &ClusterConfig, node: NodeId, now: Timestamp) -> MaintenanceScheduler {
+    /// `durable_indexes` are those of the stored checkpoint. A later one needs a commit, which needs free space.
+    pub fn new(
+        config: &ClusterConfig,
+        node: NodeId,
+        durable_indexes: BTreeMap<LaneId, LogIndex>,
+        now: Timestamp,
+    ) -> MaintenanceScheduler {
         MaintenanceScheduler {
             retention: Retention::new(config),
             id_quorum: IdQuorum::new(config, node),
-            durable_indexes: Vec::new(),
+            durable_indexes,
             checkpoint_interval: config.retention.get_checkpoint_interval(),
             // A node that restarts often must still move its checkpoint.
             next_checkpoint: now,
@@ -147,9 +154,8 @@ impl MaintenanceScheduler {
         let lanes = checkpoint.iter_lane_checkpoints().zip(indexes).zip(lanes);
         let durable_indexes = lanes.map(|((checkpoint, durable), lane)| {
             let is_durable = checkpoint.totals.last_batch_index <= durable.1;
-            is_durable
-                .then_some(checkpoint.point.id.index)
-                .or(lane.is_dormant().then_some(LogIndex(0)))
+            let index = is_durable.then_some(checkpoint.point.id.index);
+            Some((checkpoint.lane, index.or(lane.is_dormant().then_some(LogIndex(0)))?))
         });
         if let Some(durable_indexes) = durable_indexes.collect() {
             (*are_ids_durable, self.durable_indexes) = (true, durable_indexes);
@@ -164,9 +170,10 @@ impl MaintenanceScheduler {
         &self,
         lanes: impl Iterator<Item = &'a Lane>,
     ) -> Vec<(LaneId, LogIndex)> {
-        let report = lanes.enumerate().map(|(lane_index, lane)| {
-            let index = self.durable_indexes.get(lane_index).filter(|_| lane.has_all_ids());
-            (lane.get_member().get_lane(), index.copied().unwrap_or_default())
+        let report = lanes.map(|lane| {
+            let lane_id = lane.get_member().get_lane();
+            let index = self.durable_indexes.get(&lane_id).filter(|_| lane.has_all_ids());
+            (lane_id, index.copied().unwrap_or_default())
         });
         report.collect()
     }

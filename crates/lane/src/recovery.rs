@@ -39,6 +39,8 @@ pub struct LaneRecovery {
     forgotten_terms: BTreeMap<LaneId, Term>,
     /// The lanes whose ID index ends before their checkpoint.
     unindexed_lanes: BTreeSet<LaneId>,
+    /// The index of each lane's last checkpoint whose batches the ID index had before the replay.
+    pub(crate) durable_indexes: BTreeMap<LaneId, LogIndex>,
 }
 
 impl LaneRecovery {
@@ -71,6 +73,7 @@ impl LaneRecovery {
             initial_member_flag: InitialMemberFlag::default(),
             forgotten_terms: BTreeMap::new(),
             unindexed_lanes: BTreeSet::new(),
+            durable_indexes: BTreeMap::new(),
         }
     }
 
@@ -101,6 +104,7 @@ impl LaneRecovery {
                 self.unindexed_lanes.insert(lane);
             } else {
                 id_tracker.handle_checkpoint(checkpoint, id_commands);
+                self.durable_indexes.insert(lane, checkpoint.point.id.index);
             }
         }
         member.restore_record(record);

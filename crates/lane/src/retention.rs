@@ -4,7 +4,7 @@
 //! in two regions must also find the entry there, so an archive that only its writer sees does not
 //! count. Each region counts with its most advanced replica, so one that has stopped does not block
 //! trimming. A replica that catches up from a snapshot or is briefly behind blocks trimming while
-//! it renews its hold.
+//! it renews its hold, unless the disk is nearly full.
 //!
 //! With `history = "discard"`, a replica reports a cursor that is already `log_retention_s` before its base
 //! snapshot, so that a reader can enter the log for all of that time.
@@ -17,8 +17,19 @@ use lanecast_protocol::{
 };
 
 const REGION_COUNT_MIN: usize = 2;
-/// A hold ends this long after its last renewal. A replica renews none while it restores a state.
+/// A hold ends this long after its last renewal, plus the time for a restore, in which a replica renews none.
 const HOLD_DURATION: Duration = Duration::from_secs(15);
+/// A restore gets this many times the duration of its download, and at most `RESTORE_DURATION_MAX`.
+const RESTORE_DURATION_FACTOR: u32 = 8;
+const RESTORE_DURATION_MAX: Duration = Duration::from_secs(180);
+
+struct Hold {
+    /// The last index of each lane that may be trimmed.
+    last_indexes: Vec<LogIndex>,
+    /// The first request with these indexes. They stay the same during a download.
+    start_time: Timestamp,
+    end_time: Timestamp,
+}
 
 /// Each list is empty, or has one index per lane.
 #[derive(Default)]
@@ -34,8 +45,9 @@ pub struct Retention {
     lane_count: usize,
     /// For each region with replicas, the latest report of each.
     reports: Vec<BTreeMap<NodeId, Report>>,
-    /// For each replica with a hold: its end, and the last index of each lane that may be trimmed.
-    holds: BTreeMap<NodeId, (Timestamp, Vec<LogIndex>)>,
+    holds: BTreeMap<NodeId, Hold>,
+    /// Whether the log must be trimmed soon, so that no hold counts.
+    is_space_low: bool,
 }
 
 impl Retention {
@@ -56,6 +68,7 @@ impl Retention {
             lane_count: config.lanes.len(),
             reports: regions.into_values().collect(),
             holds: BTreeMap::new(),
+            is_space_low: false,
         }
     }
 
@@ -90,11 +103,23 @@ impl Retention {
         mut last_indexes: Vec<LogIndex>,
     ) {
         last_indexes.truncate(self.lane_count);
-        self.holds.insert(replica, (now + HOLD_DURATION, last_indexes));
+        let previous = self.holds.get(&replica).filter(|hold| hold.last_indexes == last_indexes);
+        let start_time = previous.map_or(now, |hold| hold.start_time);
+        let restore_duration = RESTORE_DURATION_FACTOR * now.duration_since(start_time);
+        let end_time = now + HOLD_DURATION + restore_duration.min(RESTORE_DURATION_MAX);
+        self.holds.insert(replica, Hold { last_indexes, start_time, end_time });
     }
 
     pub fn remove_expired_holds(&mut self, now: Timestamp) {
-        self.holds.retain(|_, hold| now < hold.0);
+        self.holds.retain(|_, hold| now < hold.end_time && !hold.last_indexes.is_empty());
+    }
+
+    pub fn handle_disk_space(&mut self, is_space_low: bool) {
+        if !std::mem::replace(&mut self.is_space_low, is_space_low) && is_space_low {
+            for replica in self.holds.keys() {
+                tracing::warn!(%replica, "the disk is nearly full; trimming the log that a replica holds");
+            }
+        }
     }
 
     /// Returns the limits, unless nothing may ever be trimmed. Every lane must have committed an
@@ -104,7 +129,8 @@ impl Retention {
             return None;
         }
         let last_indexes = (0..self.lane_count).map(|lane| {
-            let held = self.holds.values().filter_map(|hold| hold.1.get(lane).copied());
+            let holds = self.holds.values().filter(|_| !self.is_space_low);
+            let held = holds.filter_map(|hold| hold.last_indexes.get(lane).copied());
             let archived = (self.history == HistoryPolicy::Archive)
                 .then(|| self.find_covered_index(|report| report.archived_indexes.get(lane)));
             let covered = self.find_covered_index(|report| report.snapshot_indexes.get(lane));
@@ -148,6 +174,7 @@ mod tests {
             lane_count: 1,
             reports: (0..region_count).map(build_region).collect(),
             holds: BTreeMap::new(),
+            is_space_low: false,
         }
     }
 

@@ -16,7 +16,7 @@ use lanecast_lane::{
 use lanecast_metrics::Monitor;
 use lanecast_node_storage::{LaneStorage, ProofStore, execute_maintenance, execute_read};
 use lanecast_protocol::{IdHasher, Input, RoleCore, Schedule, Timestamp};
-use lanecast_storage::DataDirectory;
+use lanecast_storage::{DataDirectory, WalOptions};
 use lanecast_transport::Bus;
 
 use crate::completion_queue::CompletionQueue;
@@ -62,6 +62,9 @@ impl LaneWorkers {
         let queue = completion_queue.clone();
         let send_completions = move |completions| queue.push_completions(completions);
 
+        let directory = Arc::new(directory);
+        let maintained_directory = directory.clone();
+
         let (wal_writes, receiver) = mpsc::channel::<WalWrite>();
         let complete = send_completions.clone();
         threads.spawn_thread("wal-writer", move || {
@@ -103,7 +106,10 @@ impl LaneWorkers {
         let complete = send_completions.clone();
         threads.spawn_thread("wal-maintainer", move || {
             for work in receiver {
-                complete(execute_maintenance(&mut wal_maintainer, work)?);
+                let free_bytes = maintained_directory.get_free_bytes()?;
+                let free_segment_count = free_bytes.saturating_sub(RESERVED_DISK_BYTES)
+                    / WalOptions::default().segment_bytes;
+                complete(execute_maintenance(&mut wal_maintainer, work, free_segment_count)?);
             }
             Ok(())
         })?;

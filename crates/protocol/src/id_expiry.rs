@@ -1,6 +1,5 @@
 //! Which transaction IDs of a lane have expired: the operator's horizon, and the clients it applies to.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::de::{Error, SeqAccess, Visitor};
@@ -36,22 +35,21 @@ impl IdPolicy {
 
 /// Policies in the order of their clients. A client may have several, and never loses one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(from = "BTreeSet<(ClientId, IdPolicy)>")]
+#[serde(from = "Vec<(ClientId, IdPolicy)>")]
 pub struct IdPolicies(Arc<[(ClientId, IdPolicy)]>);
 
-impl From<BTreeSet<(ClientId, IdPolicy)>> for IdPolicies {
-    fn from(policies: BTreeSet<(ClientId, IdPolicy)>) -> IdPolicies {
-        IdPolicies(if policies.is_empty() {
-            Arc::default()
-        } else {
-            policies.into_iter().collect()
-        })
+impl From<Vec<(ClientId, IdPolicy)>> for IdPolicies {
+    /// Takes linear time for one sorted list or two, such as those in each lane's checkpoint.
+    fn from(mut policies: Vec<(ClientId, IdPolicy)>) -> IdPolicies {
+        policies.sort();
+        policies.dedup();
+        IdPolicies(if policies.is_empty() { Arc::default() } else { policies.into() })
     }
 }
 
 impl FromIterator<(ClientId, IdPolicy)> for IdPolicies {
     fn from_iter<I: IntoIterator<Item = (ClientId, IdPolicy)>>(policies: I) -> IdPolicies {
-        BTreeSet::from_iter(policies).into()
+        Vec::from_iter(policies).into()
     }
 }
 
@@ -76,7 +74,11 @@ impl IdPolicies {
     }
 
     fn iter_additions(&self, base: &IdPolicies) -> impl Iterator<Item = (ClientId, IdPolicy)> {
-        self.0.iter().copied().filter(|&(client_id, policy)| !base.has_policy(client_id, policy))
+        let mut remaining = base.as_slice();
+        self.0.iter().copied().filter(move |policy| {
+            remaining = &remaining[remaining.iter().take_while(|other| *other < policy).count()..];
+            remaining.first() != Some(policy)
+        })
     }
 }
 

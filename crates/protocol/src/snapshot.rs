@@ -109,7 +109,7 @@ pub enum SnapshotMessage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VerificationReport {
     pub epoch: u64,
-    /// That of the sender's cluster file.
+    /// That of the sender's cluster file. It may be 0 if no replica in that file keeps statements.
     pub revision: u64,
     /// Whether the sender runs the cluster's state machine.
     pub is_primary: bool,

@@ -60,6 +60,8 @@ pub(crate) struct NodeDisk {
     pub is_stalled: bool,
     /// Whether less than the reserve is free, so that the write-ahead log waits.
     pub is_nearly_full: bool,
+    /// What the files of the write-ahead log may take before it waits for space, and the size of its segments.
+    pub wal_limit: Option<(u64, u64)>,
     /// Whether every write fails for lack of space.
     pub is_exhausted: bool,
     /// Whether files were changed or removed from outside, so that recovery may replace them.
@@ -72,6 +74,18 @@ impl NodeDisk {
         self.files.clear_failure();
         if self.is_exhausted {
             self.files.inject_failure(0, ErrorKind::StorageFull);
+        }
+    }
+
+    /// Returns the number of segments that the log can write before it waits for space, rounded up.
+    fn count_free_segments(&self) -> u64 {
+        match self.wal_limit {
+            _ if self.is_nearly_full || self.is_exhausted => 0,
+            Some((bytes_max, segment_bytes)) => {
+                let byte_count = self.list_wal_files().iter().map(|file| file.1).sum();
+                bytes_max.saturating_sub(byte_count).div_ceil(segment_bytes)
+            }
+            None => u64::MAX,
         }
     }
 
@@ -197,7 +211,7 @@ impl DiskWorkers {
         let (now, node) = (scheduler.get_time(), self.node);
         let mut schedule_end = |time| scheduler.schedule_event(time, Event::DiskWork(node));
         if self.writes.can_start() {
-            let is_full = disk.is_nearly_full || disk.is_exhausted;
+            let is_full = disk.count_free_segments() == 0;
             if mem::replace(&mut self.is_waiting_for_space, is_full) != is_full {
                 self.completions.push(Completion::DiskSpace { is_full });
                 schedule_end(now);
@@ -278,7 +292,7 @@ impl DiskWorkers {
             }
         }
         if self.maintenance.is_finished(now) && !disk.is_stalled {
-            self.maintain_log()?;
+            self.maintain_log(disk)?;
         }
         Ok(())
     }
@@ -332,14 +346,16 @@ impl DiskWorkers {
     ) {
         if !self.maintenance.running.is_empty() && !disk.is_exhausted {
             disk.files.inject_failure(random.random_range(0..24), ErrorKind::Interrupted);
-            let is_interrupted = self.maintain_log().is_err();
+            let is_interrupted = self.maintain_log(disk).is_err();
             oracle.coverage.record_if(RareState::InterruptedMaintenance, is_interrupted);
         }
     }
 
-    fn maintain_log(&mut self) -> Result<(), StorageError> {
+    fn maintain_log(&mut self, disk: &NodeDisk) -> Result<(), StorageError> {
+        let (maintainer, free_count) =
+            (&mut self.storage.wal_maintainer, disk.count_free_segments());
         for work in self.maintenance.running.drain(..) {
-            self.completions.extend(execute_maintenance(&mut self.storage.wal_maintainer, work)?);
+            self.completions.extend(execute_maintenance(maintainer, work, free_count)?);
         }
         Ok(())
     }

@@ -30,7 +30,8 @@ impl LaneHost {
                 lane.handle_trimmed_read(read.consumer, &base);
                 self.finish_read(now, read, Vec::new(), effects);
             }
-            Completion::Maintained { is_scrubbed } => {
+            Completion::Maintained { is_scrubbed, is_space_low } => {
+                self.maintenance.retention.handle_disk_space(is_space_low);
                 self.maintenance.handle_maintained(is_scrubbed)
             }
             Completion::DurableIndexes(indexes) => {

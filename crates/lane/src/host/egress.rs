@@ -55,7 +55,8 @@ impl LaneHost {
         // A lag of the order becomes the usual one, but this does not. The node is degraded at twice as much.
         let lateness = peers.measure_sending_lateness(|node| self.get_path_rise(node) / 2);
         let are_appends_late = lateness > peers.get_timeout_min() / 2;
-        self.feeds.adapt_rate(is_order_late || are_appends_late);
+        // On a full disk the order waits for a trim, and that for the backlogs of replicas.
+        self.feeds.adapt_rate(!self.is_disk_full && (is_order_late || are_appends_late));
         self.feeds.adapt_link_rate(now, are_appends_late);
 
         let is_any_follower_late =

@@ -10,6 +10,7 @@ use super::forward_relay::{ReplyPath, relay_request};
 use super::forwards::ForwardRequest;
 use crate::catch_up::{ChunkRequest, count_entry_bytes};
 use crate::effects::Effects;
+use crate::expiry::get_committed_expiry;
 use crate::forced_recovery::list_lane_batches;
 use crate::host_context::HostContext;
 use crate::id_query::ClientLookup;
@@ -219,7 +220,9 @@ impl LaneHost {
             LaneMessage::RetentionReport { snapshot_indexes, archived_indexes } => {
                 let retention = &mut self.maintenance.retention;
                 retention.handle_report(source.node, snapshot_indexes, archived_indexes);
-                let expiry = crate::expiry::merge_committed_expiries(&self.lanes);
+                let expiry = self
+                    .committed_expiries
+                    .merge_expiries(self.lanes.iter().map(get_committed_expiry));
                 if !expiry.is_empty() {
                     effects.outbox.send_message(source, ReplicaMessage::IdExpiry(expiry));
                 }

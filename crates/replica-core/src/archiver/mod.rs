@@ -369,6 +369,7 @@ impl Archiver {
             || self.link.verified_head.is_none()
             || self.replay.is_some()
             || self.checker.is_reporter();
+        self.verifier.compare_stream(context.stream, &mut self.link);
         self.verifier.poll_probe(now, is_needed, &mut self.link, outbox);
         for (peer, sequence) in self.peer_heads.take_matching_checks() {
             self.checker.handle_peer_check(peer, sequence);

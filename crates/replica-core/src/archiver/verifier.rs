@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_archive::{ArchiveError, Segment};
-use lanecast_protocol::{FeedEntries, LaneId, LogIndex, Outbox, Timestamp};
+use lanecast_protocol::{FeedEntries, LaneId, LogEnd, LogIndex, Outbox, Timestamp};
 
 use super::ArchiveLink;
 use super::probe::{EntryRequester, HeadProbe};
+use crate::stream::OrderedStream;
 
 /// A doubt about a head that stays the last one for this long is reported.
 const DOUBT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,6 +38,20 @@ impl HeadVerifier {
             let cause = format!("it is not of this cluster's order: {cause}");
             Err(ArchiveError::InvalidSegment { sequence, cause })
         })
+    }
+
+    /// Verifies a head at which the replica's own `stream` is. In a stalled order no probe can, since no member has
+    /// committed a later entry.
+    pub fn compare_stream(&self, stream: &OrderedStream, link: &mut ArchiveLink) {
+        if let Some(head) = link.head.as_deref().filter(|_| !link.is_head_verified())
+            && link.verified_head.as_ref().is_none_or(|known| known.sequence < head.sequence)
+            && head.contents.end.order_point == stream.get_order_point()
+            // Until a lane has committed an entry of this stream, only a snapshot states its start.
+            && stream.iter_committed_ends().all(|end| end != LogEnd::default())
+            && stream.build_cursor() == head.into()
+        {
+            link.verified_head.clone_from(&link.head);
+        }
     }
 
     /// Probes the head if `is_needed`.

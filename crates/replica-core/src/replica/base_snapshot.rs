@@ -25,6 +25,9 @@ use crate::snapshot::result_scrub::ResultScrub;
 use crate::snapshot::send_to_peer;
 use crate::stream::StreamCursor;
 
+/// A peer that has sent no report for this many intervals is not running.
+const SILENT_INTERVAL_COUNT: u32 = 3;
+
 #[derive(Default)]
 pub(super) struct BaseSnapshot {
     /// The epoch of all other fields, and of `Standing::verified_position`.
@@ -37,6 +40,10 @@ pub(super) struct BaseSnapshot {
     unreadable_round: Option<Round>,
     /// The last report of each replica, this one included.
     reports: BTreeMap<NodeId, VerificationReport>,
+    /// When each peer's last report has arrived.
+    report_times: BTreeMap<NodeId, Timestamp>,
+    /// Whether a running peer has not read back a snapshot as late as `base`.
+    is_base_ahead: bool,
     next_report: Timestamp,
     pub next_poll: Timestamp,
     /// Also runs on the replicas that keep no base, and continues in a later epoch.
@@ -64,6 +71,7 @@ impl BaseSnapshot {
     }
 
     pub fn handle_report(&mut self, now: Timestamp, peer: NodeId, report: VerificationReport) {
+        self.report_times.insert(peer, now);
         if report.epoch == self.epoch && self.reports.insert(peer, report) != Some(report) {
             self.next_poll = now;
         }
@@ -87,13 +95,22 @@ impl BaseSnapshot {
                 result_ends.into_values().map(|ends| ends.into_iter().flatten().max()),
             ),
         };
-        // A newer cluster file may list a replica with statements that has not reported.
-        let is_outdated = self.reports.values().any(|report| report.revision > config.revision);
-        let result_end = result_end.filter(|_| !is_outdated);
+        // Further replicas with statements could only raise the second highest end.
         if statement_ends.is_empty() {
-            return result_end;
+            return result_end.filter(|_| !self.has_later_statement_list(config));
         }
         result_end.min(find_second_highest(statement_ends))
+    }
+
+    fn compare_base_with_peers(&mut self, now: Timestamp) {
+        self.report_times.retain(|_, time| now < *time + SILENT_INTERVAL_COUNT * REPORT_INTERVAL);
+        let mut reports = self.report_times.keys().filter_map(|peer| self.reports.get(peer));
+        self.is_base_ahead = reports.any(|report| report.is_primary && report.end < self.base);
+    }
+
+    /// Returns whether a peer's cluster file is later than `config`, and lists replicas with statements.
+    fn has_later_statement_list(&self, config: &ClusterConfig) -> bool {
+        self.reports.values().any(|report| report.revision > config.revision)
     }
 }
 
@@ -130,24 +147,28 @@ impl<S: StateMachine> Replica<S> {
         self.select_candidate();
         let candidate_end = self.poll_candidate()?;
         let end = candidate_end.or(self.base_snapshot.base).filter(|_| !self.is_suspended());
+        let has_statements = has_index || list_replicas(&self.config).any(|node| node.statements);
         let report = VerificationReport {
             epoch,
-            revision: self.config.revision,
+            revision: if has_statements { self.config.revision } else { 0 },
             is_primary: self.is_primary,
             has_index,
             verified_position: self.comparator.standing.verified_position,
             end,
         };
         self.publish_verification(now, report, outbox);
-        if let Some(verified_end) = self.base_snapshot.find_twice_verified_end(&self.config) {
-            let position = &mut self.comparator.standing.verified_position;
-            *position = verified_end.position.max(*position);
-            if candidate_end.is_some_and(|end| end <= verified_end) {
-                (self.base_snapshot.base, self.base_snapshot.candidate) = (candidate_end, None);
-                self.snapshots.reports.next_report = now;
-                self.select_candidate();
-            }
+        let verified_end = self.base_snapshot.find_twice_verified_end(&self.config);
+        let position = &mut self.comparator.standing.verified_position;
+        *position = verified_end.unwrap_or_default().position.max(*position);
+        // The peers with a later list also count the replicas that this one does not know.
+        let is_verified_by_peers = candidate_end.is_some_and(|end| end.position <= *position)
+            && self.base_snapshot.has_later_statement_list(&self.config);
+        if candidate_end.is_some() && (candidate_end <= verified_end || is_verified_by_peers) {
+            (self.base_snapshot.base, self.base_snapshot.candidate) = (candidate_end, None);
+            self.snapshots.reports.next_report = now;
+            self.select_candidate();
         }
+        self.base_snapshot.compare_base_with_peers(now);
         self.pin_snapshots();
         Ok(())
     }
@@ -272,9 +293,17 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// Returns the cursor up to which the lanes may trim for `base`: the last one `log_retention_s` before it.
+    ///
+    /// A running peer that was not asked for that snapshot may have only the last periodic one. The log after that
+    /// stays, or its state could be neither restarted nor confirmed once the others have failed.
     pub(super) fn find_trim_cursor(&self, base: OrderPoint) -> Option<&StreamCursor> {
         let round_count = self.config.retention.count_retained_rounds(self.round_duration);
-        self.tails.cursor_table.find_cursor_by_round(Round(base.round.0.checked_sub(round_count)?))
+        let unshared_count = match self.base_snapshot.is_base_ahead {
+            true => base.round.0 % self.config.get_snapshot_round_count(),
+            false => 0,
+        };
+        let round = base.round.0.checked_sub(round_count.max(unshared_count))?;
+        self.tails.cursor_table.find_cursor_by_round(Round(round))
     }
 
     /// Returns the snapshots of earlier states of this replica, oldest first.

@@ -3,6 +3,7 @@
 //! Invariants:
 //! - The copy may be the last state. It is dropped only for a confirmed snapshot on this disk, or for position 0, and only
 //!   once the lanes' logs continue that, or every block of the archive after it has been read.
+//! - If the archive is pruned beyond those, a checkpoint takes their place, once its state and all later blocks have been read.
 //! - The replica returns to its newest confirmed snapshot, or to position 0, as a restart would without the later
 //!   snapshots. It keeps all history that a base or a report to the lanes has covered.
 //! - The copy's snapshots are gone from the disk before a standing without its origin is stored.
@@ -10,15 +11,15 @@
 use std::io;
 use std::time::Duration;
 
-use lanecast_archive::{ArchiveError, BlockContents};
+use lanecast_archive::{ArchiveError, BlockContents, CheckpointData, CheckpointQuery};
 use lanecast_protocol::{
     FeedEntries, NodeId, OrderPoint, Outbox, Position, SnapshotMessage, SnapshotOffer,
-    StateMachine, Timestamp,
+    StateMachine, Timestamp, check_rule_version,
 };
 use lanecast_topology::FanOutPlan;
 
 use super::{Replica, ReplicaHost};
-use crate::archiver::{ArchiveReplay, EntryRequester, HeadProbe};
+use crate::archiver::{ArchiveReplay, CheckpointReader, EntryRequester, HeadProbe};
 use crate::snapshot::offers::{Offers, Trust};
 use crate::snapshot::send_to_peer;
 use crate::stream::StreamCursor;
@@ -31,6 +32,8 @@ const OFFER_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 const OFFER_TIMEOUT: Duration = Duration::from_millis(500);
 /// The next search asks other peers, and probes the lanes again.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each search for a checkpoint reads its whole state.
+const CHECKPOINT_SEARCH_INTERVAL: Duration = Duration::from_secs(60);
 /// Separates the probe's stream ID from the replica's others.
 const STREAM_ID_OFFSET: u64 = 1 << 59;
 
@@ -42,6 +45,19 @@ struct Search {
     probe: Option<(StreamCursor, HeadProbe)>,
 }
 
+/// The checkpoint that may replace the copy.
+#[derive(Default)]
+pub(super) struct CheckpointTrial {
+    /// Whether the last read of the trial replay has found the archive pruned.
+    is_pruned: bool,
+    pub reader: Option<CheckpointReader>,
+    next_search: Timestamp,
+    /// The end of the newest checkpoint whose state has been read.
+    start: Option<OrderPoint>,
+    /// Whether the trial replay from `start` has succeeded.
+    is_usable: bool,
+}
+
 pub(super) struct CopyReplacement {
     pub stream_id: u64,
     delay: Duration,
@@ -50,6 +66,7 @@ pub(super) struct CopyReplacement {
     search: Option<Search>,
     /// A replay that applies nothing, and its first position. It outlasts the searches.
     trial_replay: Option<(Position, ArchiveReplay)>,
+    pub checkpoint: CheckpointTrial,
 }
 
 impl CopyReplacement {
@@ -61,6 +78,7 @@ impl CopyReplacement {
             start_time: None,
             search: None,
             trial_replay: None,
+            checkpoint: CheckpointTrial::default(),
         }
     }
 
@@ -77,6 +95,7 @@ impl CopyReplacement {
         result: Result<Vec<BlockContents>, ArchiveError>,
     ) {
         if let Some((_, replay)) = &mut self.trial_replay {
+            self.checkpoint.is_pruned = result.as_ref().is_err_and(ArchiveError::is_pruned);
             replay.handle_blocks(now, position, result);
         }
     }
@@ -96,6 +115,11 @@ impl<S: StateMachine> Replica<S> {
         self.comparator.standing.origin.is_some()
     }
 
+    /// Returns whether the replica is a copy that only a checkpoint can replace, and the archive continues the newest one.
+    pub fn is_checkpoint_needed(&self) -> bool {
+        self.copy_replacement.checkpoint.is_usable
+    }
+
     /// The inner error is the reason to halt, if a failed restore has changed the state.
     pub(super) fn poll_copy_replacement(
         &mut self,
@@ -105,7 +129,9 @@ impl<S: StateMachine> Replica<S> {
     ) -> io::Result<Result<(), String>> {
         let (is_copy, lag) = (self.is_unconfirmed_copy(), self.measure_lag());
         let replacement = &mut self.copy_replacement;
+        replacement.checkpoint.is_usable = false;
         if !is_copy {
+            replacement.checkpoint = CheckpointTrial::default();
             (replacement.start_time, replacement.search) = (None, None);
             replacement.trial_replay = None;
             if lag.is_current() {
@@ -139,7 +165,10 @@ impl<S: StateMachine> Replica<S> {
         let start = peer_start.as_ref().map_or(own_start.clone(), |(_, manifest)| manifest.into());
         let is_stored = catalog.find_snapshot(start.order_point.round).is_some();
         let has_offers = now >= search.started_at + OFFER_TIMEOUT;
-        let has_archive = self.poll_trial_replay(now, start.order_point, has_offers);
+        let checkpoint = self.poll_checkpoint(now).filter(|end| *end > start.order_point);
+        let is_replayed =
+            self.poll_trial_replay(now, checkpoint.unwrap_or(start.order_point), has_offers);
+        let has_archive = is_replayed && checkpoint.is_none();
         search.probe.take_if(|(probed, _)| probed.order_point != start.order_point);
         let (_, probe) = search.probe.get_or_insert_with(|| {
             let probe = HeadProbe::new(now, &start);
@@ -164,9 +193,40 @@ impl<S: StateMachine> Replica<S> {
             None if is_continued && self.snapshots.producer.get_active_round().is_none() => {
                 return Ok(self.revert_copy(now, host, outbox)?.map(drop));
             }
-            _ => self.copy_replacement.search = Some(search),
+            _ => {
+                self.copy_replacement.checkpoint.is_usable = is_replayed && !is_continued;
+                self.copy_replacement.search = Some(search);
+            }
         }
         Ok(Ok(()))
+    }
+
+    /// Returns the end of the newest intact checkpoint, once a trial replay has found the archive pruned.
+    fn poll_checkpoint(&mut self, now: Timestamp) -> Option<OrderPoint> {
+        let (trial, state_machine) =
+            (&mut self.copy_replacement.checkpoint, &self.state.state_machine);
+        if trial.is_pruned && trial.reader.is_none() && now >= trial.next_search {
+            let positions = Position(u64::MAX - 1)..Position(u64::MAX);
+            trial.reader =
+                Some(CheckpointReader::new(CheckpointQuery::StateForPositions(positions)));
+        }
+        let link = self.archiver.as_mut().map(|archiver| &mut archiver.link);
+        if let Some(reader) = &mut trial.reader
+            && let Some(outcome) = reader.poll_outcome(link, &self.config, state_machine.get_name())
+        {
+            let interval =
+                if outcome.is_ok() { CHECKPOINT_SEARCH_INTERVAL } else { SEARCH_TIMEOUT };
+            (trial.reader, trial.next_search) = (None, now + interval);
+            trial.start = match outcome {
+                Ok(Some(CheckpointData::State { checkpoint, segment, .. }))
+                    if check_rule_version(state_machine, checkpoint.rule_version).is_ok() =>
+                {
+                    Some(segment.contents.end.order_point)
+                }
+                _ => None,
+            };
+        }
+        trial.start
     }
 
     /// Returns whether the archive has been read from `start` to an end that the lanes' logs continue. With
@@ -205,8 +265,8 @@ impl<S: StateMachine> Replica<S> {
         is_covered(trial)
             && link.is_head_readable
             && link.is_head_verified()
-            && link
-                .find_replay_end(start)
+            && (link.verified_head.as_ref().map(|head| head.contents.end.order_point))
+                .filter(|&end| end == start || link.find_replay_end(start).is_some())
                 .is_some_and(|end| trial.1.applied.position >= end.position)
     }
 

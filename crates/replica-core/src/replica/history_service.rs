@@ -53,8 +53,9 @@ impl<S: StateMachine> Replica<S> {
             ArchiveReply::CheckpointsQueried { request_id, result } => {
                 let index_reader =
                     self.index_service.checkpoint_feed.as_mut().map(|feed| &mut feed.reader);
-                let mut readers =
-                    index_reader.into_iter().chain(&mut self.result_repair.checkpoint_reader);
+                let mut readers = (index_reader.into_iter())
+                    .chain(&mut self.result_repair.checkpoint_reader)
+                    .chain(&mut self.copy_replacement.checkpoint.reader);
                 if let Some(reader) = readers.find(|reader| reader.has_request(request_id)) {
                     reader.handle_reply(result);
                 }

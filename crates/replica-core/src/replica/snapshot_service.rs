@@ -53,7 +53,7 @@ impl Snapshots {
     ) -> Snapshots {
         let SnapshotOptions { chunk_bytes, replay_bytes_min } = store.options;
         Snapshots {
-            producer: Producer::new(catalog, config.get_snapshot_round_count(), chunk_bytes),
+            producer: Producer::new(catalog, config, chunk_bytes),
             fetcher: Fetcher::new(config.clone(), node.clone(), state_machine, replay_bytes_min),
             donor: Donor::default(),
             backfill: Backfill::new(rank_peers(config, node)),
@@ -264,8 +264,8 @@ impl<S: StateMachine> Replica<S> {
             self.comparator.standing.dispute.is_none() && self.epoch_check.is_none(),
         );
         // The archive gives a peer the state with all results, and as fast as it gives it to this one.
-        let is_archive_better =
-            self.archiver.is_some() && !self.state.result_log.get_missing_blocks().is_empty();
+        let is_archive_better = !self.state.result_log.get_missing_blocks().is_empty()
+            && self.archiver.as_ref().is_some_and(|archiver| archiver.get_failure().is_none());
         // So do the lanes, if they keep the whole order.
         let is_log_better = self.config.retention.history == HistoryPolicy::Keep
             && self.has_unrepaired_results(now);

@@ -22,7 +22,7 @@ use lanecast_storage::disk::DiskFile;
 
 use super::download::Download;
 use super::offers::{Offers, Trust};
-use super::{DiskTask, Lag, send_to_peer};
+use super::{DiskTask, Lag, TRANSFER_BYTES_PER_S, send_to_peer};
 use crate::sample_log::find_sample_round;
 
 const OFFER_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
@@ -33,7 +33,10 @@ const OFFER_TIMEOUT: Duration = Duration::from_millis(400);
 /// A search that has found nothing ends after this time. If replay is possible, the next one waits
 /// as long.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long the first donor gets for a fresh snapshot. Each further one gets twice as long.
+/// After a write has failed, the next search waits twice as long as the last one did, and at most this long.
+const WRITE_BACKOFF_MAX: Duration = Duration::from_secs(32);
+/// How long the first donor gets for a fresh snapshot, besides the time to write that and one in progress. Each
+/// further one gets twice as long.
 const FRESH_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a snapshot waits for a second replica to confirm its hashes.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -43,6 +46,8 @@ const CONFIRMATION_BACKOFF: Duration = Duration::from_secs(4);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The lanes' logs are held for this long after the last progress of a catch-up.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(30);
+/// A restore blocks the replica. Its lag is known this long afterwards, once it has learned the head again.
+const HEAD_REFRESH_DURATION: Duration = Duration::from_secs(2);
 /// A snapshot must be this many times cheaper than replay, and a nearby one than a remote one.
 const COST_MARGIN: f64 = 2.0;
 const REJECTED_COUNT_MAX: usize = 16;
@@ -117,6 +122,10 @@ impl Search {
         self.download.as_ref().is_some_and(|download| download.fetcher.is_progressing(now))
     }
 
+    fn estimate_state_bytes(&self) -> u64 {
+        self.offers.iter_manifests().map(|(_, manifest)| manifest.state_bytes).max().unwrap_or(0)
+    }
+
     fn collect_ancestor_samples(&mut self) {
         let Some(download) = &self.download else { return };
         for sample in self.offers.iter_ancestor_samples(&download.manifest) {
@@ -153,6 +162,10 @@ pub(crate) struct Fetcher {
     is_trimmed: bool,
     /// The least lag since the last restore, until the replica is at the head.
     restored_lag: Option<Duration>,
+    /// Until this time the head may be from before the last restore. It is `None` until the poll after that.
+    head_refresh_end: Option<Timestamp>,
+    /// The wait after the next failed write.
+    write_backoff: Duration,
     hold_until: Timestamp,
     /// Until this time, only a snapshot that is confirmed already is selected in place of a replay.
     confirmation_backoff_end: Timestamp,
@@ -179,6 +192,8 @@ impl Fetcher {
             next_search: Timestamp(0),
             is_trimmed: false,
             restored_lag: None,
+            head_refresh_end: None,
+            write_backoff: SEARCH_TIMEOUT,
             hold_until: Timestamp(0),
             confirmation_backoff_end: Timestamp(0),
             copy_time: Timestamp(0),
@@ -301,7 +316,9 @@ impl Fetcher {
     pub fn handle_write_failure(&mut self, now: Timestamp, round: Round, error: &io::Error) {
         if self.find_download(round).is_some() {
             tracing::error!(%round, %error, "cannot store a peer's snapshot");
-            (self.search, self.next_search) = (None, now + SEARCH_TIMEOUT);
+            (self.search, self.next_search) = (None, now + self.write_backoff);
+            self.write_backoff = (2 * self.write_backoff).min(WRITE_BACKOFF_MAX);
+            self.hold_until = now;
         }
     }
 
@@ -381,7 +398,8 @@ impl Fetcher {
 
     pub fn record_restore(&mut self, now: Timestamp, lag: &Lag) {
         (self.restored_lag, self.hold_until) = (Some(lag.get_duration()), now + HOLD_TIMEOUT);
-        self.is_trimmed = false;
+        (self.is_trimmed, self.head_refresh_end) = (false, None);
+        self.write_backoff = SEARCH_TIMEOUT;
     }
 
     /// Makes later searches pass over `manifest`.
@@ -405,10 +423,11 @@ impl Fetcher {
     /// Holds the logs for as long as the replay after a restore reduces its lag.
     fn track_replay(&mut self, now: Timestamp, lag: &Lag) {
         let Some(least_lag) = &mut self.restored_lag else { return };
-        if lag.get_duration() < *least_lag {
+        let is_head_stale = now < *self.head_refresh_end.get_or_insert(now + HEAD_REFRESH_DURATION);
+        if is_head_stale || lag.get_duration() < *least_lag {
             (*least_lag, self.hold_until) = (lag.get_duration(), now + HOLD_TIMEOUT);
         }
-        if lag.applied.round >= lag.head.round && self.search.is_none() {
+        if !is_head_stale && lag.applied.round >= lag.head.round && self.search.is_none() {
             (self.restored_lag, self.hold_until) = (None, now);
         }
     }
@@ -517,8 +536,7 @@ impl Fetcher {
 
     fn choose_method(&self, lag: &Lag, search: &Search) -> CatchUpMethod {
         let offers = &search.offers;
-        let state_bytes =
-            offers.iter_manifests().map(|(_, manifest)| manifest.state_bytes).max().unwrap_or(0);
+        let state_bytes = search.estimate_state_bytes();
         let can_request = !offers.list_fresh_donors(search.trust).is_empty();
         let is_donor_current = !offers.list_current_peers(search.trust).is_empty();
         let fresh_cost =
@@ -569,7 +587,9 @@ impl Fetcher {
         };
         let donor = donors[attempt_count as usize % donors.len()];
         tracing::info!(%donor, %round, "requesting a fresh snapshot");
-        let deadline = now + FRESH_TIMEOUT * (1 << attempt_count.min(6));
+        let write_s = (search.estimate_state_bytes() / (TRANSFER_BYTES_PER_S / 2)).min(3600);
+        let timeout = FRESH_TIMEOUT + Duration::from_secs(write_s);
+        let deadline = now + timeout * (1 << attempt_count.min(6));
         search.fresh =
             Some(FreshRequest { round, donor, attempt_count: attempt_count + 1, deadline });
         search.offers.schedule_requests();

@@ -9,7 +9,8 @@ use std::io;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ErrorKind, Outbox, Response, Round, SessionId, SnapshotManifest, StateMachine, Timestamp,
+    ClusterConfig, ErrorKind, Outbox, Response, Round, SessionId, SnapshotManifest, StateMachine,
+    Timestamp,
 };
 
 use super::catalog::Catalog;
@@ -19,9 +20,11 @@ use super::{DiskTask, TRANSFER_BYTES_PER_S};
 use crate::applied_state::AppliedState;
 use crate::stream::StreamCursor;
 
-/// The rate of a snapshot that nobody waits for. All replicas write one at the same time, perhaps to
+/// The least rate of a snapshot that nobody waits for. All replicas write one at the same time, perhaps to
 /// the disk of a write-ahead log.
-const PERIODIC_BYTES_PER_S: u64 = 32 << 20;
+const PERIODIC_BYTES_PER_S_MIN: u64 = 32 << 20;
+/// Such a snapshot should take the interval divided by this, since the lanes' logs grow until it ends.
+const DURATION_DIVISOR: u32 = 4;
 /// An operator's request fails if the replica does not reach its round within this time.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time after a failure in which peers' requests are ignored.
@@ -36,6 +39,9 @@ enum ProducerState {
 pub(crate) struct Producer {
     pub catalog: Catalog,
     interval_round_count: u64,
+    target_duration: Duration,
+    /// When the snapshot in progress has taken `target_duration`.
+    target_end: Timestamp,
     chunk_bytes: u32,
     activity: ProducerState,
     /// The lowest round at or after which a peer waits for a snapshot.
@@ -46,10 +52,12 @@ pub(crate) struct Producer {
 }
 
 impl Producer {
-    pub fn new(catalog: Catalog, interval_round_count: u64, chunk_bytes: u32) -> Producer {
+    pub fn new(catalog: Catalog, config: &ClusterConfig, chunk_bytes: u32) -> Producer {
         Producer {
             catalog,
-            interval_round_count,
+            interval_round_count: config.get_snapshot_round_count(),
+            target_duration: config.retention.get_snapshot_interval() / DURATION_DIVISOR,
+            target_end: Timestamp(0),
             chunk_bytes,
             activity: ProducerState::Idle,
             peer_round: None,
@@ -118,6 +126,7 @@ impl Producer {
         outbox: &mut Outbox,
     ) {
         let round = cursor.order_point.round;
+        self.target_end = now + self.target_duration;
         state.record_snapshot_sample(round);
         let manifest = state.build_manifest(cursor, self.chunk_bytes);
         match SnapshotWriter::new(manifest, &mut state.state_machine, tasks) {
@@ -144,8 +153,14 @@ impl Producer {
                 .send_response(session, Response::Error { kind: ErrorKind::Unavailable, message });
         }
         let ProducerState::Writing(writer) = &mut self.activity else { return };
+        // Only the last snapshot's size is known, so a state that has grown since becomes overdue.
+        let state_bytes = self.catalog.get_latest().map_or(0, |manifest| manifest.state_bytes);
         let is_awaited = self.peer_round.is_some() || !self.requests.is_empty();
-        let bytes_per_s = if is_awaited { TRANSFER_BYTES_PER_S } else { PERIODIC_BYTES_PER_S };
+        let bytes_per_s = match is_awaited || now >= self.target_end {
+            true => TRANSFER_BYTES_PER_S,
+            false => ((state_bytes as f64 / self.target_duration.as_secs_f64()) as u64)
+                .clamp(PERIODIC_BYTES_PER_S_MIN, TRANSFER_BYTES_PER_S),
+        };
         let has_failed = writer.has_failed;
         match writer.poll_chunks(now, bytes_per_s, &mut state.state_machine, tasks).cloned() {
             Some(_) if has_failed => self.activity = ProducerState::Idle,

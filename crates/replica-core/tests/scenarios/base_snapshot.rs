@@ -138,14 +138,34 @@ fn gap_before_the_base_and_a_stopped_replica_block_no_trimming_even_after_a_rest
 }
 
 #[test]
-fn replica_with_an_older_cluster_file_than_a_peers_does_not_advance_its_base() {
-    let mut replicas = start_replicas(2, 0);
-    for (index, is_advancing) in [(1, false), (0, true)] {
-        replicas.clusters[index].update_config(|config| config.revision += 1);
+fn replica_does_not_advance_its_base_while_only_a_peers_later_cluster_file_lists_statements() {
+    let mut replicas = create_replicas(3, 0);
+    replicas.clusters[2].is_replica_paused = true;
+    assert!(is_trim_limit_advancing(&mut replicas));
+    for (revision, has_statements) in [(5, true), (6, false)] {
+        replicas.clusters[1].update_config(|config| {
+            config.revision = revision;
+            config.nodes[usize::from(FIRST_REPLICA_ID) + 2].statements = has_statements;
+        });
         replicas.run_rounds(SECOND);
         let earlier_base = get_base(&replicas.clusters[0]);
         replicas.run_rounds(3 * SECOND);
-        assert_eq!(get_base(&replicas.clusters[0]) > earlier_base, is_advancing);
+        assert_eq!(get_base(&replicas.clusters[0]) > earlier_base, !has_statements);
+    }
+}
+
+#[test]
+fn later_cluster_file_of_a_running_or_stopped_peer_blocks_no_trimming() {
+    for index_count in [0, 2, 3] {
+        let mut replicas = start_replicas(3, index_count);
+        replicas.clusters[2].update_config(|config| config.revision += 1);
+        for is_paused in [false, true] {
+            replicas.clusters[2].is_replica_paused = is_paused;
+            replicas.run_rounds(SECOND);
+            let earlier_base = get_base(&replicas.clusters[0]);
+            replicas.run_rounds(3 * SECOND);
+            assert!(get_base(&replicas.clusters[0]) > earlier_base, "index_count={index_count}");
+        }
     }
 }
 

@@ -1,5 +1,5 @@
 //! Decides when a replica loads a checkpoint: after a restore, when it is new and needs a replay, and
-//! when its replay needs pruned history.
+//! when its replay, or the replacement of an unconfirmed copy, needs pruned history.
 //!
 //! A running replica first lets the lanes confirm a head of the archive. It stores that head in `checkpoint-request`
 //! and restarts. A start loads the newest checkpoint through the stored head before it opens any other file.
@@ -176,13 +176,14 @@ impl CheckpointLoader {
     ) -> io::Result<bool> {
         // A peer's snapshot ends a replay.
         self.is_replay_pruned &= replica.is_replaying_archive();
+        let is_needed = self.is_replay_pruned || replica.is_checkpoint_needed();
         if let Some(search) = self.search.take_if(|search| search.is_finished())
             && let Ok(Some(request)) = search.join()
-            && ((request.is_new && replica.is_replaying_archive()) || self.is_replay_pruned)
+            && ((request.is_new && replica.is_replaying_archive()) || is_needed)
         {
             return request.write_file(&open_request_file(config, &self.directory)).map(|()| true);
         }
-        if (self.is_replay_pruned || (self.is_new && replica.is_replaying_archive()))
+        if (is_needed || (self.is_new && replica.is_replaying_archive()))
             && self.search.is_none()
             && Instant::now() >= self.next_search
             && let Some(head) = replica.get_verified_archive_head()

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    Channel, Endpoint, Input, Message, NodeId, NodeMessage, Request, Role, SessionId, Timestamp,
+    Channel, Endpoint, Input, Message, NodeId, NodeMessage, ReplicaMessage, Request, Role,
+    SessionId, SnapshotMessage, Timestamp,
 };
 
 use super::tunnel::{Tunnel, TunnelQueue};
@@ -16,7 +17,7 @@ use crate::fair_queue::FairQueue;
 use crate::network::draw_us;
 use crate::scheduler::Event;
 
-/// The cost of an input or a message apart from its batches.
+/// The cost of an input or a message apart from its batches and snapshot chunks.
 const OVERHEAD_BYTES: usize = 32;
 
 /// The limits of one machine. They outlast its processes. The default limits nothing.
@@ -62,6 +63,12 @@ pub(super) struct NodeCapacity {
 
 fn count_message_bytes(message: &mut NodeMessage) -> usize {
     let mut byte_count = OVERHEAD_BYTES;
+    if let NodeMessage::Replica(ReplicaMessage::Snapshot(SnapshotMessage::Chunk {
+        bytes, ..
+    })) = message
+    {
+        byte_count += bytes.len();
+    }
     message.visit_batches(&mut |batch| byte_count += batch.as_bytes().len());
     message.visit_stored_batches(&mut |batch| byte_count += batch.as_bytes().len());
     byte_count

@@ -44,6 +44,11 @@ impl Cluster {
         self.change_disk(node).is_nearly_full = true;
     }
 
+    /// Makes the write-ahead log wait for space while its files take `bytes_max` or more.
+    pub fn limit_wal_bytes(&mut self, node: NodeId, bytes_max: u64) {
+        self.change_disk(node).wal_limit = Some((bytes_max, self.topology.wal_segment_bytes));
+    }
+
     /// Leaves no space at all: a sync in progress fails, and so does recovery.
     pub fn exhaust_disk(&mut self, node: NodeId) {
         tracing::info!(%node, "disk exhausted");

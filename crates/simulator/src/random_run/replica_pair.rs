@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{HistoryPolicy, NodeId, Role, Round, TransferStatus};
+use lanecast_protocol::{NodeId, Role};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -43,11 +43,9 @@ pub fn check_replica_pair(cluster: &mut Cluster, load: Load, random: &mut Random
     let stop_node = choose_item(random, &[Cluster::crash_node, Cluster::pause_node]);
     let stop_others = |cluster: &mut Cluster| {
         others.iter().for_each(|&node| stop_node(cluster, node));
-        cluster.get_snapshot_status(survivor).latest.unwrap_or_default().round
     };
-    let snapshot_round;
     if random.random() {
-        snapshot_round = stop_others(cluster);
+        stop_others(cluster);
         cluster.run_for(draw_duration(random, 100, 3200));
         if random.random_bool(0.3) {
             cluster.restart_node(survivor);
@@ -56,42 +54,22 @@ pub fn check_replica_pair(cluster: &mut Cluster, load: Load, random: &mut Random
     } else {
         cluster.start_node(returning);
         cluster.run_for(draw_duration(random, 10, 640));
-        snapshot_round = stop_others(cluster);
+        stop_others(cluster);
     }
     if has_archive_fault {
         cluster.run_for(draw_duration(random, 1000, 8000));
         cluster.set_archive_link(returning, ArchiveLink::default());
     }
-    wait_for_results(cluster, [survivor, returning], snapshot_round);
+    wait_for_results(cluster, [survivor, returning]);
     cluster.heal_all();
     cluster.stop_load();
     cluster.wait_until_converged(CONVERGENCE_TIMEOUT);
 }
 
-/// Returns whether nothing continues a snapshot at `round`. The lanes may trim up to a snapshot that only two
-/// other replicas were asked for.
-fn is_history_discarded(cluster: &Cluster, round: Round) -> bool {
-    let is_trimmed = |node, lane| {
-        let log = cluster.find_member(node, lane).expect("every lane node runs").get_log();
-        let entries = cluster.get_committed_entries(lane).iter();
-        entries
-            .take_while(|entry| entry.index < log.get_first_index())
-            .any(|entry| entry.round > round)
-    };
-    cluster.get_config().retention.history == HistoryPolicy::Discard
-        && (cluster.list_lanes().into_iter())
-            .any(|lane| cluster.list_members(lane).into_iter().all(|node| is_trimmed(node, lane)))
-}
-
-/// `snapshot_round` is that of the first replica's last snapshot before the others stopped. Only if the history
-/// after it is discarded may the second one keep waiting, as a copy or, after a restart of the first, without a state.
-fn wait_for_results(cluster: &mut Cluster, pair: [NodeId; 2], snapshot_round: Round) {
+fn wait_for_results(cluster: &mut Cluster, pair: [NodeId; 2]) {
     let banks = &cluster.list_clients()[1..=cluster.get_config().regions.len()];
     let probes = Vec::from_iter(banks.iter().flat_map(|&bank| submit_probes(cluster, bank)));
     cluster.wait_until(RESULT_TIMEOUT, &format!("the replicas {pair:?} give results"), |cluster| {
         probes.iter().all(|&call| cluster.get_call(call).result.is_some())
-            || (cluster.get_snapshot_status(pair[1]).transfer
-                == Some(TransferStatus::WaitingForOffer)
-                && is_history_discarded(cluster, snapshot_round))
     });
 }

@@ -233,3 +233,52 @@ fn copy_keeps_the_last_state_while_the_archive_cannot_be_replayed() {
         }
     }
 }
+
+#[test]
+fn lanes_keep_the_log_after_the_periodic_snapshot_of_a_replica_that_lacks_a_fresh_one() {
+    let mut topology = build_topology(HistoryPolicy::Discard);
+    topology.retention.snapshot_interval_s = 8.0;
+    let mut cluster = Cluster::start(topology, 1);
+    let [donor, lagging, survivor] = cluster.list_nodes_with_role(Role::Replica)[..] else {
+        panic!()
+    };
+    cluster.crash_node(lagging);
+    cluster.start_load(Load { conflict_ratio: 0.0, ..Load::default() });
+    cluster.run_for(Duration::from_secs(11));
+    cluster.start_node(lagging);
+    cluster.run_for(Duration::from_secs(4));
+    let [fresh, periodic] = [donor, survivor].map(|node| cluster.get_snapshot_status(node).latest);
+    assert!(fresh > periodic && fresh == cluster.get_snapshot_status(lagging).latest);
+    [donor, lagging].into_iter().for_each(|node| cluster.wipe_disk(node));
+    cluster.restart_node(survivor);
+    cluster.start_node(lagging);
+    assert_result_without_copy(&mut cluster, lagging);
+    assert_recovery(&mut cluster);
+}
+
+#[test]
+fn replica_that_lacks_results_offers_its_snapshots_while_the_archive_is_unusable() {
+    let (mut cluster, [source, donor, emptied]) =
+        start_with_lagging_replica(build_topology(HistoryPolicy::Archive));
+    let client = cluster.get_bank(LaneId(0));
+    for _ in 0..1000 {
+        let id = cluster.generate_id();
+        cluster.submit_transaction(client, &id, b"malformed");
+    }
+    cluster.run_for(Duration::from_secs(3));
+    cluster.add_filter(|envelope| match envelope.message {
+        NodeMessage::Replica(ReplicaMessage::Snapshot(SnapshotMessage::ResultBlocks {
+            ..
+        })) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    [source, donor, emptied]
+        .into_iter()
+        .for_each(|node| cluster.set_archive_link(node, UNREACHABLE));
+    cluster.start_node(donor);
+    cluster.run_for(Duration::from_secs(5));
+    assert!(cluster.get_snapshot_status(donor).missing_result_block_count > 0);
+    [source, emptied].into_iter().for_each(|node| cluster.wipe_disk(node));
+    cluster.start_node(emptied);
+    assert_result_without_copy(&mut cluster, emptied);
+}

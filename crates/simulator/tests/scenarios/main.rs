@@ -24,6 +24,7 @@ mod expiry;
 mod failover;
 mod fairness;
 mod fan_out;
+mod full_disks;
 mod gateway_changes;
 mod gateway_failover;
 mod installation;

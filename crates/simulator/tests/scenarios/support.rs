@@ -5,9 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use lanecast_client_core::ClientOptions;
+use lanecast_ledger::{AccountId, Operation};
 use lanecast_protocol::{
     ClientId, ConsensusMessage, Entry, HistoryPolicy, LaneId, LaneMessage, NodeId, NodeMessage,
-    RetentionConfig, Role, SubmitStatus, Term,
+    ResultCode, RetentionConfig, Role, SubmitStatus, Term,
 };
 use lanecast_simulator::{
     CallId, ClientHandle, ClientSetup, Cluster, Delivery, Envelope, Topology,
@@ -237,4 +238,16 @@ pub fn measure_gap(cluster: &mut Cluster, replicas: &[NodeId], duration: Duratio
 
 pub fn count_entry_bytes(entries: &[Entry]) -> usize {
     entries.iter().map(Entry::estimate_bytes).sum()
+}
+
+/// Opens `range_count` ranges of accounts, each of which adds 1 MiB to a snapshot.
+pub fn open_accounts(cluster: &mut Cluster, range_count: u64) {
+    for index in 1..=range_count {
+        let (first, owner, mut payload) = (AccountId(index << 20), ClientId(1), Vec::new());
+        Operation::OpenAccounts { first, count: 1 << 16, owner, overdraft_limit: 0 }
+            .encode(b"", &mut payload);
+        let id = cluster.generate_id();
+        let call = cluster.submit_transaction(cluster.get_operator(), &id, &payload);
+        assert_eq!(cluster.wait_for_result(call, TIMEOUT), ResultCode::SUCCESS);
+    }
 }

@@ -142,3 +142,38 @@ async fn replicas_without_a_snapshot_keep_the_statements_that_a_checkpoint_lacks
     wait_for_log_line(&cluster, REPLICA_NAMES[0], "loaded a checkpoint").await;
     assert_eq!(read_statements(&cluster, REPLICA_NAMES[0]).await, statements);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
+async fn copy_loads_a_checkpoint_to_confirm_its_donor_beside_a_pruned_archive() {
+    let mut cluster = start_cluster().await;
+    let mut calls = run_business_day(&cluster, 1).await;
+    trim_positions(&cluster, "trimmed").await;
+    write_checkpoint(&cluster).await;
+    cluster.run_operation(PRUNE).await;
+    calls.extend(run_business_day(&cluster, 2).await);
+    archive_whole_order(&cluster).await;
+    let statements = read_statements(&cluster, REPLICA_NAMES[0]).await;
+    cluster.kill_nodes(&REPLICA_NAMES).unwrap();
+    REPLICA_NAMES.iter().for_each(|name| cluster.wipe_node(name).unwrap());
+    let [donor, copy] = [REPLICA_NAMES[0], REPLICA_NAMES[1]];
+    cluster.restart_node(donor).unwrap();
+    wait_for_log_line(&cluster, donor, "results are withheld").await;
+    // The donor's snapshot of the checkpoint, which counts as confirmed, is then unreadable.
+    let snapshots = cluster.get_directory().get_node_data_path(donor).join("replica/snapshots");
+    let mut paths =
+        Vec::from_iter(fs::read_dir(snapshots).unwrap().map(|file| file.unwrap().path()));
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "state"));
+    fs::write(paths.iter().min().unwrap(), b"").unwrap();
+
+    let archive = cluster.get_directory().get_path().join("archive");
+    fs::rename(&archive, archive.with_extension("moved")).unwrap();
+    fs::write(&archive, b"").unwrap();
+    cluster.restart_node(copy).unwrap();
+    wait_for_log_line(&cluster, copy, "restored a peer's snapshot").await;
+    fs::remove_file(&archive).unwrap();
+    fs::rename(archive.with_extension("moved"), &archive).unwrap();
+    wait_for_log_line(&cluster, copy, "loaded a checkpoint").await;
+    cluster.assert_deduplication(&calls, &build_client_options()).await;
+    assert_eq!(read_statements(&cluster, copy).await, statements);
+}
