@@ -17,7 +17,7 @@ Both were first rejected by reasoning.
 | The lanes have already returned under 0.3.0 or 0.4.0 | Every member would compare again, and its lane admit nothing within a rolling upgrade. The mark would need a new manifest, which 0.4.0 could not open after a rollback. | The objection was wrong. An upgraded node compares as a follower, while the others lead, and the mark is an empty file that 0.4.0 ignores. That also replaces the recording at every start. | `member_with_a_check_value_and_ids_under_a_wrong_key_compares_them` |
 | Only a former member has an ID under the right key | Its machine is usually gone, and it holds only a part of the range, so it refuses | A retired lane exports whatever it has to a comparison, which waits 10 s for each listed former member. | `comparison_finds_an_id_that_only_a_former_member_has` |
 
-Only clusters that 0.2.0 or earlier has created pay for this: each node reads its trimmed IDs from all members once.
+Only clusters that 0.2.0 or earlier has created pay for this: each node reads its trimmed IDs from all members once. A model testing the fix showed that a restored backup of 0.4.0 then needs every member to run, if only empty; `status` names the absent one.
 
 ## What remains
 
