@@ -7,7 +7,7 @@ use lanecast_protocol::{ClusterId, LogIndex, Position};
 
 use crate::{
     Archive, ArchiveError, ArchivedBatch, BlockReference, CheckpointAnswer, CheckpointQuery,
-    Segment, SegmentCheck,
+    ObjectHash, Segment, SegmentCheck,
 };
 
 /// Each request gets exactly one reply, after any delay and in any order.
@@ -23,13 +23,16 @@ pub enum ArchiveRequest {
     ReadBlock { request_id: u64, position: Position, head: Arc<Segment>, hint: Arc<Segment> },
     /// See [`Archive::read_blocks`].
     ReadBlocks { position: Position, head: Arc<Segment>, hint: Arc<Segment> },
-    /// See [`Archive::check_segments`]. The reply repeats `is_recheck`.
+    /// See [`Archive::check_unread_segments`]. The reply repeats `is_recheck`.
     CheckSegments {
         is_recheck: bool,
         previous: Option<Arc<Segment>>,
         sequences: Range<u64>,
         bytes_max: usize,
+        read_hashes: Vec<ObjectHash>,
     },
+    /// Does the same for one segment, and reports only its hash.
+    ReadBackSegment { sequence: u64 },
     /// See [`Archive::find_sequence`].
     FindSequence { index: LogIndex, head: Arc<Segment> },
     /// See [`Archive::query_checkpoints`].
@@ -68,6 +71,11 @@ pub enum ArchiveReply {
         is_recheck: bool,
         check: SegmentCheck,
     },
+    /// `hash` is `None` unless the segment and all its blocks are intact.
+    SegmentReadBack {
+        sequence: u64,
+        hash: Option<ObjectHash>,
+    },
     SequenceFound(Result<u64, ArchiveError>),
     CheckpointsQueried {
         request_id: u64,
@@ -94,6 +102,9 @@ impl ArchiveRequest {
             ArchiveRequest::CheckSegments { is_recheck, .. } => {
                 let check = SegmentCheck { error: Some(error), ..SegmentCheck::default() };
                 ArchiveReply::SegmentsChecked { is_recheck, check }
+            }
+            ArchiveRequest::ReadBackSegment { sequence } => {
+                ArchiveReply::SegmentReadBack { sequence, hash: None }
             }
             ArchiveRequest::FindSequence { .. } => ArchiveReply::SequenceFound(Err(error)),
             ArchiveRequest::QueryCheckpoints { request_id, .. } => {
@@ -128,9 +139,25 @@ impl Archive {
                 let result = self.read_blocks(position, &head, hint).await;
                 ArchiveReply::BlocksRead { position, result }
             }
-            ArchiveRequest::CheckSegments { is_recheck, previous, sequences, bytes_max } => {
-                let check = self.check_segments(cluster_id, previous, sequences, bytes_max).await;
+            ArchiveRequest::CheckSegments {
+                is_recheck,
+                previous,
+                sequences,
+                bytes_max,
+                read_hashes,
+            } => {
+                let check = self
+                    .check_unread_segments(cluster_id, previous, sequences, bytes_max, read_hashes)
+                    .await;
                 ArchiveReply::SegmentsChecked { is_recheck, check }
+            }
+            ArchiveRequest::ReadBackSegment { sequence } => {
+                let sequences = sequence..sequence.saturating_add(1);
+                let check = self.check_segments(cluster_id, None, sequences, usize::MAX).await;
+                ArchiveReply::SegmentReadBack {
+                    sequence,
+                    hash: check.last_intact.map(|segment| segment.hash),
+                }
             }
             ArchiveRequest::FindSequence { index, head } => {
                 ArchiveReply::SequenceFound(self.find_sequence(index, &head).await)

@@ -11,7 +11,9 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use lanecast_protocol::{ClusterId, LogIndex, Position};
 
 use crate::transfer::spawn_read;
-use crate::{Archive, ArchiveError, ArchivedBatch, BlockContents, BlockReference, Segment};
+use crate::{
+    Archive, ArchiveError, ArchivedBatch, BlockContents, BlockReference, ObjectHash, Segment,
+};
 
 /// The numbers of segments and of blocks that are read ahead.
 const SEGMENT_READ_COUNT: usize = 32;
@@ -46,7 +48,13 @@ impl Archive {
         segment_count: u64,
     ) -> impl Stream<Item = Result<ScanItem, ArchiveError>> {
         let first_sequence = previous.as_ref().map_or(0, |previous| previous.sequence + 1);
-        self.scan_range(cluster_id, previous, first_sequence..segment_count, self.is_retried())
+        self.scan_range(
+            cluster_id,
+            previous,
+            first_sequence..segment_count,
+            self.is_retried(),
+            Vec::new(),
+        )
     }
 
     /// Reads and checks the segments `sequences` and all their blocks. The first must follow `previous`
@@ -58,13 +66,28 @@ impl Archive {
         sequences: Range<u64>,
         bytes_max: usize,
     ) -> SegmentCheck {
+        self.check_unread_segments(cluster_id, previous, sequences, bytes_max, Vec::new()).await
+    }
+
+    /// Does the same, but omits the blocks of the segments with `read_hashes`, which another process has read.
+    pub async fn check_unread_segments(
+        &self,
+        cluster_id: ClusterId,
+        previous: Option<Arc<Segment>>,
+        sequences: Range<u64>,
+        bytes_max: usize,
+        read_hashes: Vec<ObjectHash>,
+    ) -> SegmentCheck {
         let (first_sequence, archive) = (sequences.start, self.bypass_page_cache());
         let (mut items, mut check) = (
-            pin!(archive.scan_range(cluster_id, previous, sequences, false)),
+            pin!(archive.scan_range(cluster_id, previous, sequences, false, read_hashes.clone())),
             SegmentCheck::default(),
         );
         while let Some(item) = items.next().await {
             let (segment, position) = match item {
+                Ok(ScanItem::Segment(segment)) if read_hashes.contains(&segment.hash) => {
+                    (segment.clone(), segment.get_end_position())
+                }
                 Ok(ScanItem::Segment(segment)) => (segment.clone(), segment.first_position),
                 Ok(ScanItem::Block(BlockContents { segment, batches })) => {
                     check.byte_count +=
@@ -129,9 +152,12 @@ impl Archive {
         previous: Option<Arc<Segment>>,
         sequences: Range<u64>,
         is_retried: bool,
+        read_hashes: Vec<ObjectHash>,
     ) -> impl Stream<Item = Result<ScanItem, ArchiveError>> {
-        let list_parts = |segment: Arc<Segment>| {
-            let references = Vec::from_iter(segment.contents.blocks.iter().copied().map(Some));
+        let list_parts = move |segment: Arc<Segment>| {
+            let is_unread = !read_hashes.contains(&segment.hash);
+            let blocks = segment.contents.blocks.iter().filter(|_| is_unread);
+            let references = Vec::from_iter(blocks.copied().map(Some));
             let parts = [None].into_iter().chain(references);
             stream::iter(parts.map(move |block| Ok::<_, ArchiveError>((segment.clone(), block))))
         };

@@ -3,6 +3,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod access;
+mod archive_job;
 mod attempt_checksums;
 mod batch;
 mod business_date;
@@ -62,6 +63,7 @@ mod word_checksum;
 mod zstd_frame;
 
 pub use access::{AccessConfig, AccessSource, CertificateSerial};
+pub use archive_job::*;
 pub use attempt_checksums::*;
 pub use batch::{Batch, BatchBuilder, Transaction};
 pub use business_date::{BusinessDate, ParseDateError};

@@ -195,7 +195,8 @@ impl ReplicaMessage {
             | HashesRequest { .. }
             | Hashes { .. }
             | Snapshot(_)
-            | Archive(_) => &[Role::Replica],
+            | Archive(_)
+            | ArchiveJob(_) => &[Role::Replica],
             RecoveryProbe { .. } | IdExpiry(_) => &[Role::Lane],
         }
     }

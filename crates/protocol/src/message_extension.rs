@@ -90,17 +90,19 @@ impl NodeMessage {
         let is_new = matches!(self.remove_added_fields(), Some(MessageExtension::Forward { .. }))
             || matches!(
                 self,
-                NodeMessage::Gateway(
-                    GatewayMessage::RelayOffer { .. } | GatewayMessage::Credit { .. }
-                ) | NodeMessage::Lane(
-                    LaneMessage::RelayRequest
-                        | LaneMessage::RelayedResults { .. }
-                        | LaneMessage::RelayedQuery { .. }
-                        | LaneMessage::RelayedQueryReply { .. }
-                        | LaneMessage::AppendDemands(_)
-                        | LaneMessage::AppendLimits(_)
-                        | LaneMessage::ForwardQueue { .. }
-                )
+                NodeMessage::Replica(ReplicaMessage::ArchiveJob(_))
+                    | NodeMessage::Gateway(
+                        GatewayMessage::RelayOffer { .. } | GatewayMessage::Credit { .. }
+                    )
+                    | NodeMessage::Lane(
+                        LaneMessage::RelayRequest
+                            | LaneMessage::RelayedResults { .. }
+                            | LaneMessage::RelayedQuery { .. }
+                            | LaneMessage::RelayedQueryReply { .. }
+                            | LaneMessage::AppendDemands(_)
+                            | LaneMessage::AppendLimits(_)
+                            | LaneMessage::ForwardQueue { .. }
+                    )
             );
         (!is_new).then_some(self)
     }

@@ -13,6 +13,7 @@ use crate::{ClusterConfig, ConfigError, LogIndex, NodeConfig, Role, Round};
 const DURATION_S_MAX: f64 = 315_360_000.0;
 /// The replicas per region that report their snapshots, each of which costs every lane node a socket.
 const REPORTER_COUNT: usize = 4;
+const WORKER_REPORTER_COUNT: usize = 3;
 
 /// What happens to the part of the log that snapshots cover.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,16 +76,20 @@ impl PartialEq for RelativeArchiveUrl {
 
 impl ClusterConfig {
     /// Returns whether the replica `node` tells the lanes how far they may trim: fewer than four replicas of its
-    /// region precede it, not counting draining ones. With an archive, whose blocks a reporter reads back, only
-    /// full replicas report and count.
+    /// region precede it, not counting draining ones. With an archive, whose blocks a reporter must get read back,
+    /// only full replicas count, and the region's first three [workers](Self::list_archive_workers) report too.
     pub fn is_retention_reporter(&self, node: &NodeConfig) -> bool {
         let has_archive = self.retention.get_archive_url().is_some();
         let is_excluded = |replica: &NodeConfig| has_archive && replica.apply_only;
+        if is_excluded(node) {
+            let mut workers = self.list_archive_workers().into_iter();
+            return workers
+                .any(|(index, worker)| worker.id == node.id && index < WORKER_REPORTER_COUNT);
+        }
         let predecessors = self.nodes.iter().take_while(|peer| peer.id != node.id).filter(|peer| {
             peer.region == node.region && peer.roles.contains(&Role::Replica) && !peer.draining
         });
-        !is_excluded(node)
-            && predecessors.filter(|peer| !is_excluded(peer)).count() < REPORTER_COUNT
+        predecessors.filter(|peer| !is_excluded(peer)).count() < REPORTER_COUNT
     }
 }
 

@@ -255,6 +255,8 @@ pub enum ReplicaMessage {
     },
     /// From a replica: its hashes after the last rounds, ascending. `origin` is as in `SampleReply`.
     Hashes { state_machine: String, origin: Option<NodeId>, hashes: Vec<AppliedHashes> },
+    /// From a replica, since version 4.
+    ArchiveJob(crate::ArchiveJobMessage),
 }
 
 /// What replicas tell each other about the archive.

@@ -137,6 +137,12 @@ impl CursorTable {
         self.cursors[..count].last().map(|(_, cursor)| cursor)
     }
 
+    /// Returns the first cursor after `position`.
+    pub fn find_cursor_after(&self, position: Position) -> Option<&StreamCursor> {
+        let count = self.cursors.partition_point(|entry| entry.1.order_point.position <= position);
+        self.cursors.get(count).map(|(_, cursor)| cursor)
+    }
+
     /// Returns the last cursor at or before `round`.
     pub fn find_cursor_by_round(&self, round: Round) -> Option<&StreamCursor> {
         let count = self.cursors.partition_point(|entry| entry.1.order_point.round <= round);

@@ -80,6 +80,17 @@ impl HistoryReader {
         self.batches.pop_front()
     }
 
+    /// Continues after `start`, and reads nothing beyond `end`.
+    pub fn open_span(&mut self, start: &StreamCursor, end: StreamCursor) {
+        self.batches.clear();
+        self.stream.open_span(start, end);
+    }
+
+    /// Returns whether all batches through the stream's order point are taken.
+    pub fn is_at_boundary(&self) -> bool {
+        self.batches.is_empty()
+    }
+
     pub fn close(self, outbox: &mut Outbox) {
         self.stream.close(outbox);
     }

@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
 
 use crate::result_record::{
     RECORD_BYTES, Record, decode_position, decode_rejection, encode_rejection, encode_time,
-    find_last_time, join_fields, split_fields,
+    find_last_time, is_low_time_half, join_fields, split_fields,
 };
 
 pub(crate) const BLOCK_RECORD_COUNT: usize = 400;
@@ -36,6 +36,38 @@ const INDEX_LENGTH_MAX: usize = 1 << 16;
 pub(crate) struct BatchResults {
     pub codes: Vec<ResultCode>,
     pub time: Option<CommitTime>,
+}
+
+/// A checksum of the results and commit times of consecutive positions.
+#[derive(Default)]
+pub(crate) struct RangeChecksum {
+    sum: u64,
+    time: Option<CommitTime>,
+}
+
+impl RangeChecksum {
+    pub fn get_value(&self) -> u64 {
+        self.sum
+    }
+
+    pub fn add_batch(&mut self, first_position: Position, results: &BatchResults) {
+        self.add_time(first_position, results.time);
+        let codes = (first_position.0..).map(Position).zip(&results.codes);
+        for (position, &code) in codes.filter(|&(_, &code)| code != ResultCode::SUCCESS) {
+            self.add_record(&encode_rejection(position, code));
+        }
+    }
+
+    fn add_time(&mut self, position: Position, time: Option<CommitTime>) {
+        if std::mem::replace(&mut self.time, time) != time {
+            let unix_ms = time.map_or(0, CommitTime::to_unix_ms);
+            self.add_record([position.0, unix_ms].map(u64::to_le_bytes).as_flattened());
+        }
+    }
+
+    fn add_record(&mut self, bytes: &[u8]) {
+        self.sum = self.sum.wrapping_add(xxh3_64(bytes));
+    }
 }
 
 /// The records after the last full block.
@@ -316,6 +348,47 @@ impl ResultLog {
             }
             Err(ReadError::Io(error)) => Err(error),
         }
+    }
+
+    /// Returns the checksum of the applied `positions`, unless one of them may be in a missing block.
+    pub fn compute_range_checksum(
+        &mut self,
+        positions: Range<Position>,
+    ) -> io::Result<Option<RangeChecksum>> {
+        let mut checksum = RangeChecksum::default();
+        match self.sum_records(positions, &mut checksum) {
+            Ok(()) => Ok(Some(checksum)),
+            Err(ReadError::MissingBlock) => Ok(None),
+            Err(ReadError::Io(error)) => Err(error),
+        }
+    }
+
+    fn sum_records(
+        &mut self,
+        positions: Range<Position>,
+        checksum: &mut RangeChecksum,
+    ) -> Result<(), ReadError> {
+        if positions.is_empty() {
+            return Ok(());
+        }
+        let mut first = BatchResults { codes: vec![ResultCode::SUCCESS], time: None };
+        self.apply_records(positions.start, &mut first)?;
+        checksum.add_batch(positions.start, &first);
+        for block_index in self.find_block(positions.start)?..=self.block_count {
+            let block = self.read_block(block_index)?;
+            let start = block.partition_point(|record| decode_position(record) <= positions.start);
+            for (index, record) in block.iter().enumerate().skip(start) {
+                let position = decode_position(record);
+                if position >= positions.end {
+                    return Ok(());
+                } else if decode_rejection(record).is_some() {
+                    checksum.add_record(record);
+                } else if is_low_time_half(record) {
+                    checksum.add_time(position, find_last_time(&block[..=index]));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Reports the result and the time of each of the applied `positions`, except those that may be in a missing

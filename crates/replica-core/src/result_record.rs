@@ -49,6 +49,10 @@ pub(crate) fn decode_rejection(record: &Record) -> Option<ResultCode> {
     (word >> POSITION_BIT_COUNT == 0).then_some(ResultCode(value))
 }
 
+pub(crate) fn is_low_time_half(record: &Record) -> bool {
+    split_fields(record).0 >> (u64::BITS - 2) == LOW_HALF_TAG
+}
+
 /// Returns the time that the last high half and the last low half of `records` make up.
 pub(crate) fn find_last_time(records: &[Record]) -> Option<CommitTime> {
     let find_half = |tag| {

@@ -107,6 +107,10 @@ define_rare_states! {
     ArchiveRead,
     /// A replica read blocks of the archive to apply them.
     ArchiveReplayed,
+    /// An apply-only replica uploaded a block for another one.
+    ArchiveWorkerUploaded,
+    /// A replica read a segment back for another one.
+    ArchiveWorkerReadBack,
     /// A tail failed with the earliest position available.
     HistoryUnavailable,
     /// The whole cluster continued from a backup.

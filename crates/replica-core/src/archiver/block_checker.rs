@@ -6,18 +6,23 @@
 //! - Nothing is reported while a segment whose entries are not trimmed is known to be damaged.
 //!
 //! A region needs one reader. Its other reporters read only what that one has not announced in time.
+//! Each has the region's workers read the blocks, and checks only the chain of segments itself. It reads the blocks
+//! of any segment that no worker has reported as intact with the same hash.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanecast_archive::{ArchiveError, ArchiveRequest, Segment, SegmentCheck};
+use lanecast_archive::{ArchiveError, ArchiveRequest, ObjectHash, Segment, SegmentCheck};
 use lanecast_protocol::{
-    ArchiveMessage, ClusterConfig, LogIndex, NodeConfig, NodeId, Outbox, Role, Timestamp,
+    ArchiveJobMessage, ArchiveMessage, ClusterConfig, LogIndex, NodeConfig, NodeId, Outbox, Role,
+    Timestamp,
 };
 
+use super::jobs::send_job_message;
 use super::probe::{EntryRequester, TrimProbe};
+use super::worker_pool::{PoolLimits, WorkerPool};
 use super::{ArchiveLink, send_to_replica};
 
 /// Each further reporter of a region waits this much longer before it reads a new segment.
@@ -31,6 +36,11 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(300);
 const RECHECK_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 const TRIM_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 const SUSPECT_COUNT_MAX: usize = 16;
+const POOL_LIMITS: PoolLimits = PoolLimits {
+    local_job_count_max: CHECK_SEGMENT_COUNT_MAX as usize,
+    silence_timeout: Duration::from_secs(2),
+    job_timeout_min: Duration::from_secs(3),
+};
 
 /// A kind of request, of which at most one is unanswered.
 #[derive(Default)]
@@ -51,6 +61,10 @@ pub(crate) struct BlockChecker {
     reporter_index: Option<u32>,
     /// The other reporters, each with whether it is in this region.
     peers: Vec<(NodeId, bool)>,
+    node: NodeId,
+    pool: WorkerPool,
+    /// The segments from `next_sequence` on that workers have read: the hash of each, or `None` after a failure.
+    worker_checks: BTreeMap<u64, Option<ObjectHash>>,
     trim_probe: Option<TrimProbe>,
     /// `None` while the search for `retained_sequence` is unanswered.
     next_trim_probe: Option<Timestamp>,
@@ -84,6 +98,9 @@ impl BlockChecker {
             requester,
             reporter_index: None,
             peers: Vec::new(),
+            node: node.id,
+            pool: WorkerPool::new(node.id, POOL_LIMITS),
+            worker_checks: BTreeMap::new(),
             trim_probe: None,
             next_trim_probe: Some(Timestamp(0)),
             retained_sequence: None,
@@ -106,13 +123,20 @@ impl BlockChecker {
         let reporters = (config.nodes.iter()).filter(|peer| {
             peer.roles.contains(&Role::Replica) && config.is_retention_reporter(peer)
         });
-        let mut local_reporters = reporters.clone().filter(|peer| peer.region == node.region);
+        let mut local_reporters =
+            Vec::from_iter(reporters.clone().filter(|peer| peer.region == node.region));
+        // The workers come first, since a full replica may be saturated.
+        local_reporters.sort_by_key(|peer| !peer.apply_only);
         self.reporter_index =
-            local_reporters.position(|peer| peer.id == node.id).map(|index| index as u32);
+            local_reporters.iter().position(|peer| peer.id == node.id).map(|index| index as u32);
+        let workers = config.list_archive_workers().into_iter();
+        let local_workers = workers.filter(|(_, worker)| worker.region == node.region);
+        self.pool.update_workers(local_workers.map(|(_, worker)| (worker.id, false)).collect());
         let peers = reporters.filter(|peer| peer.id != node.id);
         self.peers = peers.map(|peer| (peer.id, peer.region == node.region)).collect();
         if !self.is_reporter() {
             (self.suspects, self.store_failure, self.checked) = Default::default();
+            self.pool.cancel_jobs_below(u64::MAX);
         }
     }
 
@@ -137,6 +161,34 @@ impl BlockChecker {
     pub fn handle_peer_check(&mut self, peer: NodeId, sequence: u64) {
         if self.peers.contains(&(peer, true)) {
             self.next_sequence = self.next_sequence.max(sequence.saturating_add(1));
+        }
+    }
+
+    /// Postpones this reporter's own checks while another one of the region advances with the same workers.
+    pub fn handle_peer_progress(&mut self, now: Timestamp, peer: NodeId) {
+        if let (Some((_, start_time)), Some(index)) = (&mut self.target, self.reporter_index)
+            && self.peers.contains(&(peer, true))
+            && self.pool.iter_remote_nodes().next().is_some()
+        {
+            *start_time = now + CHECK_STAGGER * index;
+        }
+    }
+
+    pub fn handle_worker_checks(
+        &mut self,
+        now: Timestamp,
+        worker: NodeId,
+        segments: Vec<(u64, Option<ObjectHash>)>,
+    ) {
+        if !self.pool.record_answer(worker) {
+            return;
+        }
+        let sequences = self.next_sequence..self.next_sequence + CHECK_SEGMENT_COUNT_MAX;
+        for (sequence, hash) in
+            segments.into_iter().filter(|(sequence, _)| sequences.contains(sequence))
+        {
+            self.worker_checks.entry(sequence).or_insert(hash);
+            self.pool.finish_job(now, sequence, worker);
         }
     }
 
@@ -227,18 +279,30 @@ impl BlockChecker {
         if self.target.take_if(|(target, _)| start >= *target).is_some() {
             self.store_failure = None;
         }
-        if start < end
-            && now >= self.target.get_or_insert((end, now + CHECK_STAGGER * index)).1
-            && self.check.is_due(now)
-        {
-            let sequences = start..end.min(start + CHECK_SEGMENT_COUNT_MAX);
+        self.worker_checks.retain(|&sequence, _| sequence >= start);
+        let is_reading =
+            start < end && now >= self.target.get_or_insert((end, now + CHECK_STAGGER * index)).1;
+        self.pool.cancel_jobs_below(if is_reading { start } else { u64::MAX });
+        let sequences = match is_reading {
+            true => self.assign_segments(now, start..end.min(start + CHECK_SEGMENT_COUNT_MAX)),
+            false => start..start,
+        };
+        for (worker, sequences) in self.pool.take_requests(now, is_reading) {
+            if worker != self.node {
+                send_job_message(worker, ArchiveJobMessage::CheckRequest { sequences }, outbox);
+            }
+        }
+        if !sequences.is_empty() && self.check.is_due(now) {
             let previous = self.checked.clone().filter(|checked| checked.sequence + 1 == start);
+            let read_hashes =
+                self.worker_checks.range(sequences.clone()).filter_map(|(_, &hash)| hash).collect();
             self.check.pending = Some(sequences.clone());
             link.requests.push(ArchiveRequest::CheckSegments {
                 is_recheck: false,
                 previous,
                 sequences,
                 bytes_max: usize::MAX,
+                read_hashes,
             });
         }
         if self.recheck.is_due(now)
@@ -250,8 +314,21 @@ impl BlockChecker {
                 previous: None,
                 sequences,
                 bytes_max: RECHECK_BYTES_MAX,
+                read_hashes: Vec::new(),
             });
         }
+    }
+
+    /// Assigns `sequences` to the workers. Returns the first of them that this replica's own check can cover now.
+    fn assign_segments(&mut self, now: Timestamp, sequences: Range<u64>) -> Range<u64> {
+        self.pool.poll_silences(now);
+        let mut unread =
+            sequences.clone().filter(|sequence| !self.worker_checks.contains_key(sequence));
+        _ = unread.all(|sequence| self.pool.assign_job(now, sequence));
+        let is_remote = |&sequence: &u64| {
+            !self.worker_checks.contains_key(&sequence) && !self.pool.is_held_locally(sequence)
+        };
+        sequences.start..sequences.clone().find(is_remote).unwrap_or(sequences.end)
     }
 
     /// Takes turns between the suspects and, on a region's first reporter, the `retained` segments and all.

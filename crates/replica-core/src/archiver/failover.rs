@@ -3,6 +3,8 @@
 //! A writer is replaced if the archive does not reach what this replica has applied, whether the writer
 //! is dead, lags, or has a slow link to the store. The store itself may be the slow part, so each new
 //! writer restarts and doubles that timeout on all replicas, until the archive keeps up again.
+//!
+//! The successors also get a request from the writer every 100 ms, and so replace a silent one much sooner.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,19 +18,34 @@ const FAILOVER_STAGGER: Duration = Duration::from_secs(2);
 /// The most times that the timeout doubles.
 const BACKOFF_COUNT_MAX: u32 = 4;
 
-/// Ranks the full replicas so that consecutive ones are in different regions.
-pub(super) fn compute_rank(config: &ClusterConfig, node: &NodeConfig) -> u32 {
+/// The first successor replaces a writer that has sent no request for this long, and each further one waits as much longer.
+const SUCCESSION_TIMEOUT: Duration = Duration::from_millis(300);
+/// The workers of each region that can become the writer.
+const REGION_SUCCESSOR_COUNT: usize = 2;
+
+/// Returns the *successors*, which are the workers that replace a silent writer, in alternating regions.
+pub(super) fn list_successors(config: &ClusterConfig) -> Vec<(usize, NodeId)> {
+    let workers = config.list_archive_workers().into_iter().map(|(index, node)| (index, node.id));
+    let mut successors =
+        Vec::from_iter(workers.filter(|&(index, _)| index < REGION_SUCCESSOR_COUNT));
+    successors.sort_unstable();
+    successors
+}
+
+/// Ranks the first worker of each region, then the full replicas, and then the other successors, so that
+/// consecutive ones are in different regions. No other replica writes.
+pub(super) fn compute_rank(config: &ClusterConfig, node: &NodeConfig) -> Option<u32> {
     let mut region_counts = BTreeMap::new();
-    let mut replicas: Vec<_> = (config
-        .nodes
-        .iter()
-        .filter(|replica| replica.is_full_replica() || replica.id == node.id))
-    .map(|replica| {
-        (*region_counts.entry(&replica.region).and_modify(|n| *n += 1).or_insert(0), replica.id)
-    })
-    .collect();
+    let is_full = |replica: &&NodeConfig| {
+        if replica.id == node.id { !node.apply_only } else { replica.is_full_replica() }
+    };
+    let full_replicas = config.nodes.iter().filter(is_full).map(|replica| {
+        (1, *region_counts.entry(&replica.region).and_modify(|n| *n += 1).or_insert(0), replica.id)
+    });
+    let successors = list_successors(config).into_iter().map(|(index, id)| (2 * index, 0, id));
+    let mut replicas = Vec::from_iter(full_replicas.chain(successors));
     replicas.sort_unstable();
-    replicas.iter().position(|&(_, id)| id == node.id).expect("the node is a replica") as u32
+    replicas.iter().position(|&(.., id)| id == node.id).map(|rank| rank as u32)
 }
 
 struct Heartbeat {
@@ -46,6 +63,8 @@ pub(super) struct Failover {
     backoff_count: u32,
     /// The other writers since the head last changed.
     heartbeats: BTreeMap<NodeId, Heartbeat>,
+    /// The writer that has last sent an upload request without lagging, and when.
+    last_request: Option<(NodeId, Timestamp)>,
 }
 
 impl Failover {
@@ -86,6 +105,21 @@ impl Failover {
             self.restart_timeout(now);
         }
         is_new
+    }
+
+    pub fn handle_upload_request(&mut self, now: Timestamp, writer: NodeId) {
+        self.last_request = Some((writer, now));
+    }
+
+    pub fn clear_upload_request(&mut self) {
+        self.last_request = None;
+    }
+
+    /// Returns the time from which `node` should replace the writer because that has sent no request.
+    pub fn find_succession_time(&self, successors: &[NodeId], node: NodeId) -> Option<Timestamp> {
+        let (writer, requested_at) = self.last_request?;
+        let index = successors.iter().filter(|&&id| id != writer).position(|&id| id == node)?;
+        Some(requested_at + SUCCESSION_TIMEOUT * (index as u32 + 1))
     }
 
     /// Records that another replica has appended while this one was writing.

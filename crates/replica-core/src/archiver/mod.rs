@@ -3,16 +3,23 @@
 //! Timeouts only choose who writes. The store accepts one segment per sequence number, and a writer
 //! that finds another's segment at the head stops, so two writers waste uploads but nothing else.
 //! A writer starts only from a verified head, and repeats the requests that the store fails.
+//!
+//! No replica needs to carry the whole stream: the writer has the cluster's workers upload its blocks, and each
+//! region's reporter has that region's workers read them back. See `journal/divided-archive.md`.
 
 mod block_checker;
 mod checkpoint_reader;
 mod failover;
+mod jobs;
 mod link;
 mod peer_heads;
 mod probe;
 mod replay;
+mod segment_reader;
+mod uploader;
 mod uploads;
 mod verifier;
+mod worker_pool;
 mod writer;
 
 use std::io;
@@ -30,21 +37,29 @@ use lanecast_topology::FanOutPlan;
 use crate::applied_state::AppliedState;
 use crate::comparator::Comparator;
 use crate::confirmer::Confirmer;
+use crate::cursor_table::CursorTable;
 use crate::history::{HistoryReader, HistorySource};
 use crate::stream::OrderedStream;
 use block_checker::BlockChecker;
 pub(crate) use checkpoint_reader::{CheckpointOutcome, CheckpointReader};
-use failover::{Failover, compute_rank};
+use failover::{Failover, compute_rank, list_successors};
 pub(crate) use link::ArchiveLink;
 use peer_heads::PeerHeads;
 use probe::describe_trimmed_log;
 pub(crate) use probe::{EntryRequester, HeadProbe};
 pub(crate) use replay::ArchiveReplay;
+use segment_reader::SegmentReader;
+use uploader::Uploader;
 use verifier::HeadVerifier;
 use writer::Writer;
 
 /// The interval between segments, and between reads of the head, unless snapshots are more frequent.
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// The shortest time between two segments, with workers. Only a heavy load fills spans that fast.
+const DIVIDED_SEGMENT_GAP_MIN: Duration = Duration::from_millis(200);
+/// After an append that lacked a block, a writer uploads alone for this long: a worker may use another archive.
+const SOLE_UPLOAD_DURATION: Duration = Duration::from_secs(10);
+const MISSING_RESULTS: &str = "the replica has not backfilled its results yet";
 /// A writer that has applied this much less than another replica is replaced, and yields to it.
 const WRITER_LAG_MAX: Duration = Duration::from_secs(1);
 const HISTORY_CREDIT_BYTES: usize = 64 << 20;
@@ -60,15 +75,31 @@ pub(crate) struct ArchiverContext<'a, S> {
     pub stream: &'a OrderedStream,
     pub comparator: &'a Comparator,
     pub confirmer: &'a Confirmer,
+    pub cursors: &'a CursorTable,
+    pub is_full_replica: bool,
 }
 
 struct Schedule {
     segment_interval: Duration,
+    segment_gap_min: Duration,
     /// An idle order gets a segment after this many rounds, so that lanes can trim their skips.
     idle_round_count: u64,
 }
 
 impl Schedule {
+    fn new(config: &ClusterConfig) -> Schedule {
+        let segment_interval = SEGMENT_INTERVAL.min(config.retention.get_snapshot_interval());
+        let gap_min = match config.list_archive_workers().is_empty() {
+            true => segment_interval.mul_f64(0.8),
+            false => DIVIDED_SEGMENT_GAP_MIN.min(segment_interval / 2),
+        };
+        Schedule {
+            segment_interval,
+            segment_gap_min: gap_min,
+            idle_round_count: config.get_snapshot_round_count(),
+        }
+    }
+
     /// Returns whether the order from `start` to `end` justifies a segment.
     fn is_segment_needed(&self, start: OrderPoint, end: OrderPoint) -> bool {
         end.position > start.position
@@ -85,9 +116,19 @@ pub(crate) struct Archiver {
     node: NodeId,
     config: Arc<ClusterConfig>,
     schedule: Schedule,
-    /// This replica's rank in a failover; `None` if it is apply-only, or its results are not the cluster's.
+    /// This replica's rank in a failover; `None` if it never writes.
     rank: Option<u32>,
-    history_source: HistorySource,
+    /// Whether its results are the cluster's.
+    is_primary: bool,
+    successors: Vec<NodeId>,
+    /// The time of the succession for which the head was last requested.
+    handled_succession: Option<Timestamp>,
+    uploader: Uploader,
+    segment_reader: SegmentReader,
+    /// Until then, this replica takes no spans of another writer.
+    refusal_end: Timestamp,
+    /// Until then, this replica as a writer uses no worker.
+    sole_upload_end: Timestamp,
     writer: Option<Writer>,
     peer_heads: PeerHeads,
     /// The highest horizon that a lane node has stated.
@@ -121,7 +162,7 @@ impl Archiver {
         first_stream_id: u64,
         is_primary: bool,
     ) -> Archiver {
-        let rank = (is_primary && !node.apply_only).then(|| compute_rank(&config, node));
+        let rank = compute_rank(&config, node).filter(|_| is_primary);
         let stream_id = first_stream_id.wrapping_add(STREAM_ID_OFFSET);
         let routes = FanOutPlan::new(&config, &node.region).build_member_routes();
         let [head_requester, trim_requester] = [0, 1]
@@ -133,17 +174,20 @@ impl Archiver {
             node: node.id,
             link: ArchiveLink::default(),
             replay: None,
-            schedule: Schedule {
-                segment_interval: SEGMENT_INTERVAL.min(config.retention.get_snapshot_interval()),
-                idle_round_count: config.get_snapshot_round_count(),
-            },
+            schedule: Schedule::new(&config),
             rank,
-            history_source: HistorySource::new(
+            is_primary,
+            successors: list_successors(&config).into_iter().map(|(_, id)| id).collect(),
+            handled_succession: None,
+            uploader: Uploader::new(HistorySource::new(
                 config.clone(),
                 node.clone(),
                 stream_id,
                 HISTORY_CREDIT_BYTES,
-            ),
+            )),
+            segment_reader: SegmentReader::default(),
+            refusal_end: now,
+            sole_upload_end: now,
             config,
             writer: None,
             peer_heads: PeerHeads::default(),
@@ -158,13 +202,29 @@ impl Archiver {
     }
 
     pub fn update_config(&mut self, config: &Arc<ClusterConfig>, node: &NodeConfig) {
-        self.rank = self.rank.map(|_| compute_rank(config, node));
-        self.history_source.update_config(config.clone());
+        self.rank = compute_rank(config, node).filter(|_| self.is_primary);
+        self.successors = list_successors(config).into_iter().map(|(_, id)| id).collect();
+        self.schedule = Schedule::new(config);
+        self.uploader.update_config(config, node);
         self.verifier.requester.routes =
             FanOutPlan::new(config, &node.region).build_member_routes();
         self.checker.requester.routes = self.verifier.requester.routes.clone();
         self.checker.update_config(config, node);
         self.config = config.clone();
+        self.update_workers();
+    }
+
+    fn update_workers(&mut self) {
+        let Some(writer) = &mut self.writer else { return };
+        let workers = self.config.list_archive_workers().into_iter();
+        let workers = workers.map(|(_, worker)| (worker.id, self.successors.contains(&worker.id)));
+        writer.pool.update_workers(workers.collect());
+    }
+
+    /// Returns whether `first` is more than `duration` before `second`.
+    fn is_behind(&self, first: Round, second: Round, duration: Duration) -> bool {
+        let round_count = duration.div_duration_f64(self.config.get_round_duration()) as u64;
+        second.0.saturating_sub(first.0) > round_count
     }
 
     pub fn build_status(&self) -> ArchiveStatus {
@@ -192,7 +252,6 @@ impl Archiver {
         peer: NodeId,
         message: ArchiveMessage,
         own_round: Round,
-        outbox: &mut Outbox,
     ) {
         match message {
             ArchiveMessage::Head { sequence, hash } => {
@@ -200,47 +259,36 @@ impl Archiver {
             }
             ArchiveMessage::Checked { sequence, hash } => {
                 self.peer_heads.record_peer_check(peer, sequence, hash);
+                self.checker.handle_peer_progress(now, peer);
             }
             ArchiveMessage::Damaged { sequence } => self.checker.handle_peer_damage(sequence),
             ArchiveMessage::Writing { applied_round } => {
-                let lag_round_count =
-                    WRITER_LAG_MAX.div_duration_f64(self.config.get_round_duration()) as u64;
-                let is_behind = |first: Round, second: Round| {
-                    second.0.saturating_sub(first.0) > lag_round_count
-                };
-                let is_peer_lagging = is_behind(applied_round, own_round);
+                let is_peer_lagging = self.is_behind(applied_round, own_round, WRITER_LAG_MAX);
+                let is_lagging = self.is_behind(own_round, applied_round, WRITER_LAG_MAX);
                 let is_new = self.failover.handle_heartbeat(now, peer, is_peer_lagging);
                 self.is_takeover_due &= !is_new;
                 // Of writers that start together, one continues.
                 let is_inferior = |writer: &Writer| {
                     let is_tied = now < writer.started_at + SEGMENT_INTERVAL && !is_peer_lagging;
-                    writer.is_failing
-                        || is_behind(own_round, applied_round)
-                        || (is_tied && peer < self.node)
+                    writer.is_failing || is_lagging || (is_tied && peer < self.node)
                 };
                 if is_new && self.writer.as_ref().is_some_and(is_inferior) {
                     tracing::info!("another replica writes the archive");
                     self.own_head = None;
-                    self.stop_writer(outbox);
+                    self.drop_writer(now);
                 }
             }
         }
     }
 
     /// Takes a feed message that is for no ordered stream, and so may answer a probe.
-    pub fn handle_feed(
-        &mut self,
-        now: Timestamp,
-        member: NodeId,
-        feed: &FeedEntries,
-        outbox: &mut Outbox,
-    ) {
+    pub fn handle_feed(&mut self, now: Timestamp, member: NodeId, feed: &FeedEntries) {
         if feed.stream_id == self.checker.requester.stream_id {
             self.checker.handle_trim_answer(now, member, LogIndex(1));
         } else if feed.stream_id == self.verifier.requester.stream_id
             && let Err(error) = self.verifier.handle_feed(feed, &mut self.link)
         {
-            self.handle_failure(now, &error, outbox);
+            self.handle_failure(now, &error);
         }
     }
 
@@ -286,14 +334,13 @@ impl Archiver {
     }
 
     pub fn get_history_reader(&mut self) -> Option<&mut HistoryReader> {
-        self.writer.as_mut()?.history.as_mut()
+        self.uploader.history.as_mut()
     }
 
     pub fn handle_head(
         &mut self,
         now: Timestamp,
         result: Result<Option<Arc<Segment>>, ArchiveError>,
-        outbox: &mut Outbox,
     ) {
         self.is_head_request_pending = false;
         self.link.head_reply_count += 1;
@@ -303,7 +350,7 @@ impl Archiver {
         self.link.is_head_readable = result.is_ok();
         let head = match result {
             Ok(head) => head,
-            Err(error) => return self.handle_failure(now, &error, outbox),
+            Err(error) => return self.handle_failure(now, &error),
         };
         for peer in self.peer_heads.compare_heads(now, head.as_deref()) {
             tracing::error!(
@@ -328,7 +375,7 @@ impl Archiver {
                 Some(_) => {
                     tracing::info!("another replica writes the archive");
                     self.failover.handle_lost_race(now);
-                    self.stop_writer(outbox);
+                    self.drop_writer(now);
                 }
                 None => {}
             }
@@ -343,15 +390,13 @@ impl Archiver {
         now: Timestamp,
         request_id: u64,
         result: Result<BlockReference, ArchiveError>,
-        outbox: &mut Outbox,
     ) {
         self.link.pending_write_count -= 1;
-        if let Some(writer) = &mut self.writer {
-            writer.is_failing = result.is_err();
-            writer.uploads.handle_reply(now, request_id, result.as_ref().ok().copied());
-        }
+        self.writer.iter_mut().for_each(|writer| writer.is_failing = result.is_err());
+        self.uploader.uploads.handle_reply(now, request_id, result.as_ref().ok().copied());
         if let Err(error) = result {
-            self.handle_failure(now, &error, outbox);
+            self.refusal_end = now + jobs::REFUSAL_DURATION;
+            self.handle_failure(now, &error);
         }
     }
 
@@ -376,10 +421,11 @@ impl Archiver {
         }
         self.checker.poll_checks(now, &mut self.link, outbox);
         if let Some(cause) = self.writer.as_mut().and_then(|writer| writer.failure.take()) {
-            self.stop_writer(outbox);
+            self.drop_writer(now);
             self.record_failure(now, cause);
         }
-        let has_work = self.poll_writer(now, &mut context, outbox)?;
+        let has_work = self.poll_jobs(now, &mut context, outbox)?;
+        self.poll_writer(now, &mut context, outbox)?;
         if !self.is_head_request_pending && now >= self.next_head_request {
             let request = match self.writer.as_ref().and_then(|writer| writer.unconfirmed.clone()) {
                 Some(segment) => ArchiveRequest::AppendSegment(segment),
@@ -396,8 +442,8 @@ impl Archiver {
         now: Timestamp,
         context: &mut ArchiverContext<'_, impl StateMachine>,
         outbox: &mut Outbox,
-    ) -> io::Result<bool> {
-        let Some(writer) = &mut self.writer else { return Ok(false) };
+    ) -> io::Result<()> {
+        let Some(writer) = &mut self.writer else { return Ok(()) };
         if now >= writer.next_heartbeat && !writer.is_failing {
             writer.next_heartbeat = now + SEGMENT_INTERVAL;
             let applied_round = context.stream.get_order_point().round;
@@ -406,18 +452,17 @@ impl Archiver {
             for peer in replicas.filter(|peer| peer.id != self.node) {
                 send_to_replica(peer.id, ArchiveMessage::Writing { applied_round }, outbox);
             }
+            // A worker with another archive must notice that, whichever archive its own peers have.
+            if let Some(&Segment { sequence, hash, .. }) = self.link.head.as_deref() {
+                for worker in writer.pool.iter_remote_nodes() {
+                    send_to_replica(worker, ArchiveMessage::Head { sequence, hash }, outbox);
+                }
+            }
         }
-        let has_work = writer.read_batches(now, &self.schedule, context)?;
-        writer.uploads.poll_uploads(now, &mut self.link);
-        writer.poll_history(
-            now,
-            context.state.get_recent_start(),
-            &mut self.history_source,
-            outbox,
-        );
+        writer.compare_uploads(now, self.node, context)?;
         if !self.is_head_request_pending
             && writer.unconfirmed.is_none()
-            && let Some(mut contents) = writer.take_segment(context)
+            && let Some(mut contents) = writer.take_segment(now, &self.schedule, context)
         {
             let previous = self.link.head.as_ref().map(|head| &head.contents);
             contents.generation_id = self.config.get_fence_id();
@@ -431,13 +476,18 @@ impl Archiver {
             (self.own_head, writer.unconfirmed) = (Some(Some(segment.hash)), Some(segment.clone()));
             self.request_head(ArchiveRequest::AppendSegment(segment), context.comparator, outbox);
         }
-        Ok(has_work)
+        Ok(())
     }
 
+    /// Also drops the spans of other writers, which may depend on a state that is being replaced.
     pub fn stop_writer(&mut self, outbox: &mut Outbox) {
-        if let Some(mut writer) = self.writer.take() {
-            writer.close_history(outbox);
-        }
+        self.writer = None;
+        self.uploader.clear_jobs(outbox);
+    }
+
+    fn drop_writer(&mut self, now: Timestamp) {
+        self.writer = None;
+        self.uploader.replace_jobs(now, self.node, Vec::new());
     }
 
     /// Sends `request`, whose reply is the head, and tells the peers the known one.
@@ -481,12 +531,21 @@ impl Archiver {
         }
         self.failover.record_work(now, applied.position);
         let own_head = Some(head.map(|head| head.hash));
+        let succession = (self.failover.find_succession_time(&self.successors, self.node))
+            .filter(|&time| now >= time && self.writer.is_none() && self.rank.is_some());
+        if succession.is_some()
+            && succession != self.handled_succession
+            && !self.is_head_request_pending
+        {
+            (self.handled_succession, self.next_head_request) = (succession, now);
+        }
         if let Some(rank) = self.rank.filter(|_| is_head_fresh) {
             // A second archive would have to be discarded, and would stop trimming until then.
             self.is_takeover_due = self.writer.is_none()
-                && self.link.pending_write_count == 0
                 && !self.peer_heads.has_longer_archive()
-                && (self.own_head == own_head || self.failover.is_takeover_due(now, rank));
+                && (self.own_head == own_head
+                    || succession.is_some()
+                    || self.failover.is_takeover_due(now, rank));
         }
         if self.is_takeover_due && self.link.is_head_verified() {
             self.is_takeover_due = false;
@@ -494,8 +553,10 @@ impl Archiver {
                 tracing::info!(position = %end.position, "this replica writes the archive");
             }
             self.own_head = own_head;
-            self.writer =
-                Some(Writer::new(now, self.link.build_end_cursor(self.config.lanes.len())));
+            self.failover.clear_upload_request();
+            let start = self.link.build_end_cursor(self.config.lanes.len()).into();
+            self.writer = Some(Writer::new(now, self.node, start));
+            self.update_workers();
         }
     }
 
@@ -517,11 +578,12 @@ impl Archiver {
         }
     }
 
-    fn handle_failure(&mut self, now: Timestamp, error: &ArchiveError, outbox: &mut Outbox) {
+    fn handle_failure(&mut self, now: Timestamp, error: &ArchiveError) {
         match (error, &mut self.writer) {
             (ArchiveError::InvalidSegment { .. }, Some(_)) => {
                 self.own_head = Some(self.link.verified_head.as_ref().map(|head| head.hash));
-                self.stop_writer(outbox);
+                self.sole_upload_end = now + SOLE_UPLOAD_DURATION;
+                self.drop_writer(now);
             }
             (_, Some(writer)) => writer.is_failing = true,
             (_, None) => {}

@@ -1,4 +1,4 @@
-//! The blocks of a writer that no segment lists yet, and their uploads.
+//! The blocks of a replica's unfinished jobs, and their uploads.
 //!
 //! A failed upload is repeated, and finished ones are kept. Uploads that share a slow link all finish
 //! late, so their number grows only while it does not prolong each of them.
@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use lanecast_archive::{ArchivedBatch, BlockReference};
-use lanecast_protocol::{Position, Timestamp};
+use lanecast_protocol::Timestamp;
 
 use super::ArchiveLink;
 
@@ -28,7 +28,7 @@ enum Upload {
 }
 
 struct Block {
-    end_position: Position,
+    job_id: u64,
     /// Empty once the block is durable.
     batches: Vec<ArchivedBatch>,
     upload: Upload,
@@ -56,41 +56,39 @@ impl Uploads {
         self.unwritten_count < self.window
     }
 
-    /// Returns the number of blocks that end after `position`.
-    pub fn count_blocks_after(&self, position: Position) -> usize {
-        self.blocks.len() - self.blocks.partition_point(|block| block.end_position <= position)
-    }
-
-    /// Returns whether all blocks through `position`, which is the end of one, are durable.
-    pub fn is_durable_through(&self, position: Position) -> bool {
-        let mut blocks = self.blocks.iter().take_while(|block| block.end_position <= position);
-        blocks.all(|block| matches!(block.upload, Upload::Durable(_)))
-    }
-
-    pub fn push_block(&mut self, end_position: Position, batches: Vec<ArchivedBatch>) {
+    pub fn push_block(&mut self, job_id: u64, batches: Vec<ArchivedBatch>) {
         self.unwritten_count += 1;
         self.blocks.push_back(Block {
-            end_position,
+            job_id,
             batches,
             upload: Upload::Due { due_at: Timestamp(0) },
         });
     }
 
-    /// Removes the durable blocks through `position`.
-    pub fn take_blocks(&mut self, position: Position) -> Vec<BlockReference> {
+    /// Removes the blocks of `job_id`, if all of them are durable.
+    pub fn take_durable_blocks(&mut self, job_id: u64) -> Option<Vec<BlockReference>> {
         let get_reference = |block: &Block| match block.upload {
-            Upload::Durable(reference) if block.end_position <= position => Some(reference),
+            Upload::Durable(reference) => Some(reference),
             _ => None,
         };
-        let references = Vec::from_iter(self.blocks.iter().map_while(get_reference));
-        self.blocks.drain(..references.len());
-        references
+        let blocks = self.blocks.iter().filter(|block| block.job_id == job_id);
+        let references = blocks.map(get_reference).collect::<Option<_>>()?;
+        self.cancel_blocks(job_id);
+        Some(references)
+    }
+
+    pub fn cancel_blocks(&mut self, job_id: u64) {
+        self.blocks.retain(|block| block.job_id != job_id);
+        self.unwritten_count = self.blocks.iter().filter(|block| !block.batches.is_empty()).count();
     }
 
     pub fn poll_uploads(&mut self, now: Timestamp, link: &mut ArchiveLink) {
         let unwritten = self.blocks.iter_mut().filter(|block| !block.batches.is_empty());
         for block in unwritten.take(self.window.min(self.unwritten_count)) {
-            if matches!(block.upload, Upload::Due { due_at } if now >= due_at) {
+            // Uploads of cancelled jobs still hold their blocks.
+            if matches!(block.upload, Upload::Due { due_at } if now >= due_at)
+                && link.pending_write_count < WINDOW_MAX
+            {
                 let request_id = link.request_write(block.batches.clone());
                 block.upload = Upload::Pending { request_id, started_at: now };
             }

@@ -16,6 +16,8 @@ use crate::stream::{LaneColumns, OrderedBatch};
 
 /// A pass applies whole rounds until their batches reach this size.
 pub(super) const APPLY_BYTES_MAX: usize = 1 << 20;
+/// The least size by which a transaction advances the cursor table, whichever columns the replica receives.
+const CURSOR_TRANSACTION_BYTES_MIN: usize = 64;
 /// A pass with fewer entry bytes sets `is_lightly_loaded`. Reading this much only after a summary
 /// delays the results by less than 0.1 ms.
 const LIGHT_LOAD_BYTES: usize = 128 << 10;
@@ -38,7 +40,12 @@ impl<S: StateMachine> Replica<S> {
             self.is_lightly_loaded = entry_bytes < LIGHT_LOAD_BYTES;
         }
         let round = self.stream.get_order_point().round;
-        self.tails.cursor_table.record_progress(entry_bytes, round, || self.stream.build_cursor());
+        // The archive's writer cuts a backlog at these cursors, and its workers read whole transactions.
+        let transaction_count =
+            self.stream.get_order_point().position.0 - self.state.get_position().0;
+        let cursor_bytes =
+            entry_bytes.max(transaction_count as usize * CURSOR_TRANSACTION_BYTES_MIN);
+        self.tails.cursor_table.record_progress(cursor_bytes, round, || self.stream.build_cursor());
         let mut start = self.state.get_position();
         let (mut rejections, mut checksum) = (Vec::new(), ResultChecksum::default());
         let mut previous_round = None;

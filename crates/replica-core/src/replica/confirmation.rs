@@ -100,6 +100,7 @@ impl<S: StateMachine> Replica<S> {
         self.record_hashes(now);
         // A tail or the archive's writer may move to any replica with whole lanes, and continues at once.
         let has_readers = self.state.columns.has_whole_lanes()
+            || self.archiver.as_ref().is_some_and(|archiver| archiver.is_writing())
             || self.publisher.gateways.iter_live(now).next().is_some()
             || !self.sessions.is_empty();
         self.confirmer.poll(now, has_readers, &self.comparator.standing, outbox);

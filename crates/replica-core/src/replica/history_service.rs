@@ -27,9 +27,9 @@ impl<S: StateMachine> Replica<S> {
     ) {
         let archiver = self.archiver.as_mut().expect("a reply follows a request");
         match reply {
-            ArchiveReply::Head(result) => archiver.handle_head(now, result, outbox),
+            ArchiveReply::Head(result) => archiver.handle_head(now, result),
             ArchiveReply::BlockWritten { request_id, result } => {
-                archiver.handle_written_block(now, request_id, result, outbox);
+                archiver.handle_written_block(now, request_id, result);
             }
             ArchiveReply::BlockRead { request_id, result } => {
                 archiver.link.pending_read_count -= 1;
@@ -46,6 +46,9 @@ impl<S: StateMachine> Replica<S> {
             }
             ArchiveReply::SegmentsChecked { is_recheck, check } => {
                 archiver.checker.handle_check(now, is_recheck, check, outbox);
+            }
+            ArchiveReply::SegmentReadBack { sequence, hash } => {
+                archiver.handle_read_back(sequence, hash)
             }
             ArchiveReply::SequenceFound(result) => {
                 archiver.checker.handle_retained_sequence(now, result);
@@ -91,7 +94,9 @@ impl<S: StateMachine> Replica<S> {
         let Replica { stream, state, comparator, confirmer, tails, archiver, head, .. } = self;
         let mut has_work = false;
         if let Some(archiver) = archiver {
-            let context = ArchiverContext { state, stream, comparator, confirmer };
+            let (cursors, is_full_replica) = (&tails.cursor_table, !self.node.apply_only);
+            let context =
+                ArchiverContext { state, stream, comparator, confirmer, cursors, is_full_replica };
             has_work = archiver.poll_archive(now, context, outbox)?;
         }
         let context = TailContext {

@@ -71,10 +71,18 @@ impl<S: StateMachine> Replica<S> {
             ReplicaMessage::Archive(message) => {
                 let applied_round = self.stream.get_order_point().round;
                 if let Some(archiver) = &mut self.archiver {
-                    archiver.handle_message(now, source.node, message, applied_round, outbox);
+                    archiver.handle_message(now, source.node, message, applied_round);
+                }
+            }
+            ReplicaMessage::ArchiveJob(message) if is_serving => {
+                let own =
+                    (self.stream.get_order_point().round, self.state.state_machine.get_name());
+                if let Some(archiver) = &mut self.archiver {
+                    archiver.handle_job_message(now, source.node, message, own, outbox);
                 }
             }
             ReplicaMessage::ResultsRequest
+            | ReplicaMessage::ArchiveJob(_)
             | ReplicaMessage::ResultLookup(_)
             | ReplicaMessage::SampleReply { .. }
             | ReplicaMessage::HashesRequest { .. }
@@ -104,7 +112,7 @@ impl<S: StateMachine> Replica<S> {
                 } else if feed.stream_id == self.copy_replacement.stream_id {
                     self.copy_replacement.handle_feed(&feed);
                 } else if let Some(archiver) = &mut self.archiver {
-                    archiver.handle_feed(now, source.node, &feed, outbox);
+                    archiver.handle_feed(now, source.node, &feed);
                 }
             }
             Some(RelayMessage::FeedHeartbeat { stream_id }) => {

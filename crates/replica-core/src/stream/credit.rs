@@ -32,11 +32,18 @@ pub(super) struct Credit {
     /// The entries consumed in the previous period and in the current one.
     consumed_counts: [u64; 2],
     period_end: DetectorTime,
+    pub last_index_max: LogIndex,
 }
 
 impl Credit {
     pub fn new(total_bytes: usize, in_flight_bytes: usize) -> Credit {
-        Credit { total_bytes, in_flight_bytes, consumed_counts: [0; 2], period_end: Timestamp(0) }
+        Credit {
+            total_bytes,
+            in_flight_bytes,
+            consumed_counts: [0; 2],
+            period_end: Timestamp(0),
+            last_index_max: LogIndex(u64::MAX),
+        }
     }
 
     /// In a backlog a period lasts until something is consumed, so the window also grows behind a source whose
@@ -61,7 +68,7 @@ impl Credit {
         RangeEnd {
             byte_count: range.received_bytes
                 + free_bytes.min(self.get_in_flight_bytes(range, buffer)) as u64,
-            last_index: LogIndex(range.last_index.0 + free_count),
+            last_index: LogIndex(range.last_index.0 + free_count).min(self.last_index_max),
         }
     }
 

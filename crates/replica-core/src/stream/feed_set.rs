@@ -179,6 +179,11 @@ impl FeedSet {
             .insert(lane, LaneFeed::new(time, lane, buffer, route, self.credit, &mut self.sources));
     }
 
+    /// Requests no entry of the open `lane` after `last_index`.
+    pub fn limit_lane(&mut self, lane: LaneId, last_index: LogIndex) {
+        self.lanes.get_mut(&lane).expect("the lane is open").credit.last_index_max = last_index;
+    }
+
     pub fn close_lane(&mut self, lane: LaneId) {
         for source in self.lanes.remove(&lane).iter().flat_map(LaneFeed::iter_sources) {
             self.sources.get_source(source).schedule_request();

@@ -23,7 +23,7 @@ use assignment::Trial;
 pub(super) struct LaneFeed {
     lane: LaneId,
     pub buffer: LaneBuffer,
-    credit: Credit,
+    pub credit: Credit,
     route: Route,
     range: Range,
     trial: Option<Trial>,

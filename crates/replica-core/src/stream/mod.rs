@@ -16,6 +16,7 @@ mod lane_feed;
 mod range;
 mod route;
 mod source;
+mod span;
 mod trim_reports;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -118,6 +119,8 @@ pub(crate) struct OrderedStream {
     ready: ReadyQueue,
     consumed: OrderPoint,
     agreement: agreement::AgreementCheck,
+    /// Present once the stream reads spans. It has no entries between two of them.
+    span_end: Option<StreamCursor>,
 }
 
 impl OrderedStream {
@@ -142,6 +145,7 @@ impl OrderedStream {
             ready: ReadyQueue::default(),
             consumed: start.order_point,
             agreement: Default::default(),
+            span_end: None,
         }
     }
 
@@ -171,10 +175,18 @@ impl OrderedStream {
     }
 
     pub fn handle_feed(&mut self, source: Endpoint, feed: FeedEntries) {
+        let lane = feed.lane;
+        if self.close_complete_lane(lane) {
+            return self.feeds.handle_heartbeat(source);
+        }
         self.feeds.handle_feed(source, feed, &mut self.merger);
+        self.close_complete_lane(lane);
     }
 
     pub fn handle_summary(&mut self, summary: &Summary) {
+        if self.span_end.is_some() {
+            return;
+        }
         for (lane, &frontier) in (0..).map(LaneId).zip(&summary.frontiers) {
             self.feeds.record_frontier(lane, frontier, &mut self.merger);
         }

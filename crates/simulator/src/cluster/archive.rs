@@ -126,7 +126,9 @@ impl Cluster {
             assert!(complete_operation(store.commit_checkpoint(cluster_id, &checkpoint)).unwrap());
         }
         let outcome = complete_operation(store.prune_history(cluster_id, false, |_| true)).unwrap();
-        outcome.start.expect("the archive has a transaction").position
+        let start = outcome.start.expect("the archive has a transaction");
+        self.oracle.observe_prune(start.sequence);
+        start.position
     }
 
     /// Gives the replicas the archive of `other`. The oracle accepts no report of its segments.
@@ -173,7 +175,7 @@ impl Cluster {
         let failure_ratio = self.get_archive_link(node).failure_ratio;
         let mut reply = request.build_failure(ArchiveError::Setup("injected failure".to_owned()));
         if !self.random.random_bool(failure_ratio) {
-            let actual_reply = self.apply_archive_request(request);
+            let actual_reply = self.apply_archive_request(node, request);
             if !self.random.random_bool(failure_ratio) {
                 reply = actual_reply;
             }
@@ -200,9 +202,15 @@ impl Cluster {
         }
     }
 
-    fn apply_archive_request(&mut self, request: ArchiveRequest) -> ArchiveReply {
+    fn apply_archive_request(&mut self, node: NodeId, request: ArchiveRequest) -> ArchiveReply {
         let appended = match &request {
             ArchiveRequest::AppendSegment(segment) => Some(segment.clone()),
+            _ => None,
+        };
+        let checked = match &request {
+            ArchiveRequest::CheckSegments { sequences, read_hashes, .. } => {
+                Some((sequences.start, read_hashes.clone()))
+            }
             _ => None,
         };
         let SimulatedArchive { store, head, is_ignoring_appends, .. } = &mut self.archive;
@@ -210,6 +218,11 @@ impl Cluster {
             return ArchiveReply::Head(Ok(head.clone()));
         }
         let mut reply = complete_operation(store.execute_request(self.config.cluster_id, request));
+        if let ArchiveReply::SegmentsChecked { check, .. } = &reply
+            && let Some(((start, read_hashes), last)) = checked.zip(check.last_intact.as_ref())
+        {
+            self.oracle.observe_read_back(node, start..=last.sequence, &read_hashes);
+        }
         match &mut reply {
             ArchiveReply::Head(Ok(new_head)) if new_head != head => {
                 let segment = new_head.as_deref().expect("the archive never shrinks");
@@ -224,10 +237,22 @@ impl Cluster {
                 self.oracle.coverage.record_if(RareState::ArchiveRaceLost, appended.is_some());
             }
             ArchiveReply::BlockWritten { result: Ok(_), .. } => {
-                self.archive.written_block_count += 1
+                self.archive.written_block_count += 1;
+                let replica = self.find_replica(node).map(|replica| replica.build_status().archive);
+                let is_delegated = replica.flatten().is_some_and(|status| !status.is_writing);
+                let is_apply_only = self.config.find_node(node).is_some_and(|node| node.apply_only);
+                self.oracle
+                    .coverage
+                    .record_if(RareState::ArchiveWorkerUploaded, is_delegated && is_apply_only);
             }
             ArchiveReply::SegmentsChecked { check, .. } if check.error.is_none() => {}
-            ArchiveReply::SequenceFound(Ok(_))
+            &mut ArchiveReply::SegmentReadBack { sequence, hash: Some(_) } => {
+                self.oracle.observe_read_back(node, sequence..=sequence, &[]);
+                self.oracle.coverage.record_if(RareState::ArchiveWorkerReadBack, true);
+            }
+            // The segment may be pruned. Its reporter reads it again.
+            ArchiveReply::SegmentReadBack { hash: None, .. }
+            | ArchiveReply::SequenceFound(Ok(_))
             | ArchiveReply::CheckpointsQueried { result: Ok(_), .. } => {}
             ArchiveReply::BlockRead { result: Err(error), .. } if error.is_pruned() => {}
             ArchiveReply::BlockRead { result: Ok(_), .. } => {

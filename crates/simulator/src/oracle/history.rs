@@ -64,6 +64,7 @@ impl Oracle {
                     .is_none_or(|entry| entry.round > round);
             require!(is_boundary, "the archive", "segment={sequence} has the wrong end {entry:?}");
         }
+        self.observe_segment(segment);
         self.archived_indexes = end.entries.iter().map(|entry| entry.index).collect();
     }
 

@@ -56,6 +56,8 @@ pub(crate) struct Oracle {
     snapshot_reports: trimming::SnapshotReports,
     /// The end of the archive in each lane; empty before its first segment.
     archived_indexes: Vec<LogIndex>,
+    /// The segments that too few regions have read back, and that are not pruned.
+    unread_segments: BTreeMap<u64, trimming::UnreadSegment>,
     donors: id_transfers::Donors,
     digest: u64,
 }
@@ -82,6 +84,7 @@ impl Oracle {
             manifests: BTreeMap::new(),
             snapshot_reports: trimming::SnapshotReports::new(config),
             archived_indexes: Vec::new(),
+            unread_segments: BTreeMap::new(),
             donors: id_transfers::Donors::default(),
             digest: 0,
         }

@@ -1,7 +1,9 @@
 //! What the replicas have reported, and whether a member has trimmed more than that allows.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
+use lanecast_archive::{ObjectHash, Segment};
 use lanecast_protocol::{ClusterConfig, HistoryPolicy, LaneId, LogIndex, NodeId, Role};
 
 use super::Oracle;
@@ -43,7 +45,44 @@ impl SnapshotReports {
     }
 }
 
+#[derive(Clone)]
+pub(super) struct UnreadSegment {
+    hash: ObjectHash,
+    /// The end of the previous segment in each lane.
+    start_indexes: Vec<LogIndex>,
+    /// The regions that have read its blocks.
+    regions: BTreeSet<usize>,
+}
+
 impl Oracle {
+    /// Requires that `archived_indexes` are still those of the previous segment.
+    pub(super) fn observe_segment(&mut self, segment: &Segment) {
+        let (start_indexes, regions) = (self.archived_indexes.clone(), BTreeSet::new());
+        let unread = UnreadSegment { hash: segment.hash, start_indexes, regions };
+        self.unread_segments.insert(segment.sequence, unread);
+    }
+
+    /// Records that `replica` has read the blocks of the segments `sequences`, except those with `omitted_hashes`.
+    pub fn observe_read_back(
+        &mut self,
+        replica: NodeId,
+        sequences: RangeInclusive<u64>,
+        omitted_hashes: &[ObjectHash],
+    ) {
+        let SnapshotReports { regions, required_region_count, .. } = &self.snapshot_reports;
+        self.unread_segments.retain(|sequence, segment| {
+            if sequences.contains(sequence) && !omitted_hashes.contains(&segment.hash) {
+                segment.regions.insert(regions[&replica]);
+            }
+            segment.regions.len() < *required_region_count
+        });
+    }
+
+    /// Records that a checkpoint has replaced the segments through `sequence`.
+    pub fn observe_prune(&mut self, sequence: u64) {
+        self.unread_segments.retain(|&unread, _| unread > sequence);
+    }
+
     /// Checks a member's claim that it retains `lane` only from `first_index` on.
     pub fn check_first_index(&mut self, lane: LaneId, first_index: LogIndex) {
         let SnapshotReports { history, indexes, required_region_count, .. } =
@@ -64,6 +103,18 @@ impl Oracle {
             "the archive",
             "lane={lane} has first_index={first_index}, but the archive ends at index={archived}"
         );
+        let mut unread = self.unread_segments.iter();
+        if let Some((sequence, segment)) =
+            unread.find(|(_, segment)| segment.regions.len() < *required_region_count)
+        {
+            let start = segment.start_indexes.get(lane.to_index()).copied().unwrap_or_default();
+            require!(
+                *history != HistoryPolicy::Archive || first_index <= start.next(),
+                "the archive",
+                "lane={lane} has first_index={first_index}, but only regions={:?} have read segment={sequence} back",
+                segment.regions
+            );
+        }
         self.coverage.record_if(RareState::LogTrimmed, first_index > LogIndex(1));
     }
 }

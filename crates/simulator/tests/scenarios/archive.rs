@@ -4,6 +4,7 @@
 mod faults;
 mod policy_change;
 mod pruning;
+mod workers;
 
 use std::time::Duration;
 

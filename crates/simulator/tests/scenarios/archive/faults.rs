@@ -6,7 +6,7 @@ use lanecast_simulator::NodeLimits;
 use super::*;
 
 /// Returns the longest time that the archive has needed for a position, during `duration_s`.
-fn measure_archive_lag(cluster: &mut Cluster, duration_s: u32) -> Duration {
+pub fn measure_archive_lag(cluster: &mut Cluster, duration_s: u32) -> Duration {
     let (step, mut ends, mut lag) = (Duration::from_millis(250), Vec::new(), Duration::ZERO);
     for _ in 0..4 * duration_s {
         ends.push(get_end(cluster));
@@ -23,7 +23,7 @@ pub fn list_first_indexes(cluster: &Cluster) -> Vec<LogIndex> {
 }
 
 #[track_caller]
-fn assert_failures(cluster: &Cluster, replicas: &[NodeId], expected: &str) {
+pub fn assert_failures(cluster: &Cluster, replicas: &[NodeId], expected: &str) {
     for &replica in replicas {
         let failure = get_archive_status(cluster, replica).failure.unwrap_or_default();
         assert!(failure.contains(expected), "node={replica} has failure={failure:?}");
