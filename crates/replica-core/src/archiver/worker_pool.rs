@@ -101,6 +101,9 @@ impl WorkerPool {
         job.backoff_count =
             BACKOFF_COUNT_MAX.min(job.backoff_count + u32::from(deadline.is_some()));
         job.holders.push((node, now));
+        if deadline.is_some() {
+            tracing::debug!(job_id, holders = ?job.holders, "job repeated");
+        }
         if job.holders.len() > 2 {
             let (replaced, _) = job.holders.remove(0);
             self.release_worker(replaced, Some(now));
@@ -149,6 +152,7 @@ impl WorkerPool {
             if node == finisher {
                 self.mean_duration = (self.mean_duration * 7 + now.duration_since(assigned_at)) / 8;
                 is_overtaken = false;
+                tracing::debug!(job_id, %node, duration = ?now.duration_since(assigned_at), "job finished");
             }
             self.release_worker(node, is_overtaken.then_some(now));
         }
@@ -166,6 +170,7 @@ impl WorkerPool {
         let silent = self.workers.iter().filter(|(_, worker)| self.is_silent(now, worker));
         let busy = silent.filter(|(_, worker)| worker.job_count > 0).map(|(&node, _)| node);
         for node in Vec::from_iter(busy) {
+            tracing::debug!(%node, "worker timed out");
             let jobs = self.jobs.values_mut();
             let removed =
                 jobs.flat_map(|job| job.holders.extract_if(.., move |holder| holder.0 == node));
