@@ -21,6 +21,7 @@ pub(crate) struct HistorySource {
     last_stream_id: u64,
     /// The credit of one reader over all lanes.
     credit_bytes: usize,
+    pub failure_timeout: Duration,
 }
 
 impl HistorySource {
@@ -30,7 +31,13 @@ impl HistorySource {
         last_stream_id: u64,
         credit_bytes: usize,
     ) -> HistorySource {
-        HistorySource { config, node, last_stream_id, credit_bytes }
+        HistorySource {
+            config,
+            node,
+            last_stream_id,
+            credit_bytes,
+            failure_timeout: FAILURE_TIMEOUT,
+        }
     }
 
     /// Affects the readers that are opened later.
@@ -56,7 +63,7 @@ impl HistorySource {
             columns,
             lane_credit_bytes: (self.credit_bytes / self.config.lanes.len())
                 .max(LANE_CREDIT_BYTES_MIN),
-            failure_timeout: FAILURE_TIMEOUT.max(self.config.get_failure_timeout()),
+            failure_timeout: self.failure_timeout.max(self.config.get_failure_timeout()),
         };
         HistoryReader {
             stream: OrderedStream::new(now, &self.config, &self.node, start, options),

@@ -179,12 +179,10 @@ impl Archiver {
             is_primary,
             successors: list_successors(&config).into_iter().map(|(_, id)| id).collect(),
             handled_succession: None,
-            uploader: Uploader::new(HistorySource::new(
-                config.clone(),
-                node.clone(),
-                stream_id,
-                HISTORY_CREDIT_BYTES,
-            )),
+            uploader: Uploader::new(
+                HistorySource::new(config.clone(), node.clone(), stream_id, HISTORY_CREDIT_BYTES),
+                node.apply_only,
+            ),
             segment_reader: SegmentReader::default(),
             refusal_end: now,
             sole_upload_end: now,

@@ -26,6 +26,8 @@ const JOB_BYTES_MAX: usize = 32 << 20;
 const READ_BYTES_MAX: usize = 4 << 20;
 /// The jobs of a writer that has sent no request for this long are dropped.
 const JOB_LEASE: Duration = Duration::from_secs(2);
+/// A worker asks another member after this time. Each span needs every lane, so one slow member delays all of them.
+const WORKER_FAILURE_TIMEOUT: Duration = Duration::from_millis(120);
 /// A history stream is replaced after this many spans, long before its range IDs are exhausted.
 const STREAM_SPAN_COUNT_MAX: u32 = 4096;
 
@@ -56,7 +58,7 @@ pub(super) struct Uploader {
     last_job_id: u64,
     pub uploads: Uploads,
     source: HistorySource,
-    /// It outlasts a span, so that it remembers which members are silent.
+    /// It outlasts a span, so that it remembers which members are silent or slow.
     pub history: Option<HistoryReader>,
     /// The job whose span `history` reads.
     history_job_id: Option<u64>,
@@ -68,7 +70,10 @@ pub(super) struct Uploader {
 }
 
 impl Uploader {
-    pub fn new(source: HistorySource) -> Uploader {
+    pub fn new(mut source: HistorySource, is_apply_only: bool) -> Uploader {
+        if is_apply_only {
+            source.failure_timeout = WORKER_FAILURE_TIMEOUT;
+        }
         Uploader {
             jobs: BTreeMap::new(),
             last_job_id: 0,

@@ -3,7 +3,7 @@
 //! Jobs are idempotent, so timeouts only choose who works. This replica is the *local* worker. It gets the jobs
 //! that no other can take.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use lanecast_protocol::{NodeId, Timestamp};
@@ -16,12 +16,15 @@ const IDLE_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// For this long, a worker that was overtaken or silent gets only the jobs for which the others have no room.
 const PENALTY_DURATION: Duration = Duration::from_secs(10);
 const BACKOFF_COUNT_MAX: u32 = 8;
+/// The most jobs that have two workers. Only the earliest ones delay the result, and more would slow all workers.
+const REPEATED_JOB_COUNT_MAX: usize = 4;
+const DURATION_SAMPLE_COUNT: usize = 15;
 
 pub(super) struct PoolLimits {
     pub local_job_count_max: usize,
     /// A worker that leaves a request unanswered for this long loses its jobs.
     pub silence_timeout: Duration,
-    /// A job is repeated after this time, or after twice the mean duration if that is longer.
+    /// A job is repeated after this time, or after 1.5 times the median duration if that is longer.
     pub job_timeout_min: Duration,
 }
 
@@ -50,14 +53,16 @@ pub(super) struct WorkerPool {
     /// Includes `local_node`.
     workers: BTreeMap<NodeId, Worker>,
     jobs: BTreeMap<u64, Job>,
-    mean_duration: Duration,
+    /// Those of the last finished jobs.
+    durations: VecDeque<Duration>,
+    job_timeout: Duration,
 }
 
 impl WorkerPool {
     pub fn new(local_node: NodeId, limits: PoolLimits) -> WorkerPool {
         let workers = BTreeMap::from([(local_node, Worker::default())]);
-        let (jobs, mean_duration) = Default::default();
-        WorkerPool { local_node, limits, workers, jobs, mean_duration }
+        let ((jobs, durations), job_timeout) = (Default::default(), limits.job_timeout_min);
+        WorkerPool { local_node, limits, workers, jobs, durations, job_timeout }
     }
 
     /// Takes the workers of a revision, each with whether it needs frequent requests as a heartbeat.
@@ -90,10 +95,12 @@ impl WorkerPool {
     /// urgent job first.
     pub fn assign_job(&mut self, now: Timestamp, job_id: u64) -> bool {
         let job = self.jobs.entry(job_id).or_default();
-        let timeout = self.limits.job_timeout_min.max(2 * self.mean_duration);
+        let timeout = self.job_timeout;
         let deadline =
             job.holders.last().map(|&(_, time)| time + timeout * (1 << job.backoff_count));
-        if deadline.is_some_and(|deadline| now < deadline) {
+        if let Some(deadline) = deadline
+            && (now < deadline || self.count_repeated_jobs_below(job_id) >= REPEATED_JOB_COUNT_MAX)
+        {
             return true;
         }
         let Some(node) = self.select_worker(now, job_id) else { return deadline.is_some() };
@@ -112,6 +119,18 @@ impl WorkerPool {
         (worker.assigned_at, worker.has_changed_jobs) = (now, true);
         worker.job_count += 1;
         true
+    }
+
+    fn count_repeated_jobs_below(&self, job_id: u64) -> usize {
+        self.jobs.range(..job_id).filter(|(_, job)| job.holders.len() > 1).count()
+    }
+
+    fn record_duration(&mut self, duration: Duration) {
+        self.durations.truncate(DURATION_SAMPLE_COUNT - 1);
+        self.durations.push_front(duration);
+        let mut sorted = Vec::from_iter(self.durations.iter().copied());
+        sorted.sort_unstable();
+        self.job_timeout = self.limits.job_timeout_min.max(sorted[sorted.len() / 2] * 3 / 2);
     }
 
     fn select_worker(&self, now: Timestamp, job_id: u64) -> Option<NodeId> {
@@ -150,7 +169,7 @@ impl WorkerPool {
         let mut is_overtaken = true;
         for (node, assigned_at) in self.jobs.remove(&job_id).unwrap_or_default().holders {
             if node == finisher {
-                self.mean_duration = (self.mean_duration * 7 + now.duration_since(assigned_at)) / 8;
+                self.record_duration(now.duration_since(assigned_at));
                 is_overtaken = false;
                 tracing::debug!(job_id, %node, duration = ?now.duration_since(assigned_at), "job finished");
             }

@@ -64,6 +64,8 @@ pub(crate) struct FeedSet {
     /// The open lanes.
     lanes: BTreeMap<LaneId, LaneFeed>,
     routes: FeedRoutes,
+    /// The routes of suspended lanes, with the failures of their sources.
+    suspended_routes: BTreeMap<LaneId, Route>,
     /// The number of present members of each lane, which precede the former ones in its route.
     member_counts: Vec<usize>,
     sources: Sources,
@@ -93,6 +95,7 @@ impl FeedSet {
             columns: options.columns,
             lanes: BTreeMap::new(),
             routes: Vec::new(),
+            suspended_routes: BTreeMap::new(),
             member_counts: Vec::new(),
             sources: Sources::new(options.failure_timeout, config.get_round_duration()),
             credit: Credit::new(total_bytes, in_flight_bytes),
@@ -112,6 +115,7 @@ impl FeedSet {
                 plan.build_forwarder_routes(Endpoint { node: node.id, role })
             }
         };
+        self.suspended_routes.clear();
         self.member_counts = config.lanes.iter().map(|lane| lane.members.len()).collect();
         self.sources.update_config(config, &node.region);
         for (lane, feed) in &mut self.lanes {
@@ -173,7 +177,8 @@ impl FeedSet {
     pub fn open_lane(&mut self, lane: LaneId, start: EntryId, round: Round) {
         self.close_lane(lane);
         let buffer = LaneBuffer::new(lane, start, round, self.columns.get_selection(lane));
-        let route = Route::new(&self.routes[lane.to_index()], self.node);
+        let route = (self.suspended_routes.remove(&lane))
+            .unwrap_or_else(|| Route::new(&self.routes[lane.to_index()], self.node));
         let time = self.detector_clock.get_time();
         self.lanes
             .insert(lane, LaneFeed::new(time, lane, buffer, route, self.credit, &mut self.sources));
@@ -185,9 +190,19 @@ impl FeedSet {
     }
 
     pub fn close_lane(&mut self, lane: LaneId) {
-        for source in self.lanes.remove(&lane).iter().flat_map(LaneFeed::iter_sources) {
-            self.sources.get_source(source).schedule_request();
-        }
+        self.remove_lane(lane);
+    }
+
+    /// Closes `lane`. When it is opened again, it avoids the sources that have just failed.
+    pub fn suspend_lane(&mut self, lane: LaneId) {
+        let route = self.remove_lane(lane);
+        self.suspended_routes.extend(route.map(|route| (lane, route)));
+    }
+
+    fn remove_lane(&mut self, lane: LaneId) -> Option<Route> {
+        let feed = self.lanes.remove(&lane)?;
+        feed.iter_sources().for_each(|source| self.sources.get_source(source).schedule_request());
+        Some(feed.route)
     }
 
     /// Ends all subscriptions without waiting for their leases to expire.

@@ -24,7 +24,7 @@ pub(super) struct LaneFeed {
     lane: LaneId,
     pub buffer: LaneBuffer,
     pub credit: Credit,
-    route: Route,
+    pub route: Route,
     range: Range,
     trial: Option<Trial>,
     /// The sources whose next request asks what they hold of this lane.
@@ -49,7 +49,7 @@ impl LaneFeed {
     ) -> LaneFeed {
         LaneFeed {
             lane,
-            range: Range::new(route.get_first_source(), &buffer, sources),
+            range: Range::new(route.select_initial_source(time), &buffer, sources),
             trial: None,
             probed_sources: Vec::new(),
             progress: (buffer.get_committed().index, time),

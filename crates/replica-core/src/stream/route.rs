@@ -139,6 +139,14 @@ impl Route {
         self.candidates[0].source
     }
 
+    /// Returns the first source without a failure that still counts for its next penalty, or else the first one.
+    pub fn select_initial_source(&self, time: DetectorTime) -> Endpoint {
+        let has_no_failure = |candidate: &&Candidate| {
+            candidate.failure.is_none_or(|failure| !failure.is_remembered(time))
+        };
+        self.candidates.iter().find(has_no_failure).unwrap_or(&self.candidates[0]).source
+    }
+
     /// A source of an earlier revision of the cluster file ranks last.
     pub fn get_rank(&self, source: Endpoint) -> usize {
         self.iter_sources().position(|other| other == source).unwrap_or(self.candidates.len())

@@ -36,7 +36,7 @@ impl OrderedStream {
     /// Ends all subscriptions until the next `open_span`.
     pub fn close_span(&mut self) {
         let lane_count = self.merger.get_closed_rounds().len();
-        (0..lane_count as u16).for_each(|lane| self.feeds.close_lane(LaneId(lane)));
+        (0..lane_count as u16).for_each(|lane| self.feeds.suspend_lane(LaneId(lane)));
         self.trims.clear();
         self.ready = Default::default();
         self.span_end.iter_mut().for_each(|end| end.entries.clear());

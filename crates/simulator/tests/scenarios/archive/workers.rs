@@ -1,5 +1,7 @@
 //! The archive of a cluster whose apply-only replicas divide the uploads and the read-backs.
 
+use std::collections::BTreeSet;
+
 use lanecast_protocol::{ArchiveJobMessage, LogIndex, NodeMessage, ReplicaMessage};
 use lanecast_simulator::{Delivery, Envelope, NodeLimits};
 
@@ -89,6 +91,28 @@ fn workers_that_pause_or_have_bad_links_to_the_store_are_bypassed() {
     cluster.set_archive_link(workers[8], slow_link);
     assert_archive_lag(&mut cluster, 20);
     wait_until_trimmed(&mut cluster);
+}
+
+#[test]
+fn slow_member_delays_only_the_first_span_of_each_worker() {
+    let (mut cluster, _, workers) = start_divided_cluster(Load::default());
+    let member = get_members(&cluster)[0];
+    cluster.add_filter(move |envelope| match envelope.message.as_feed() {
+        Some(_) if envelope.source.node == member => Delivery::Delay(Duration::from_secs(3)),
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for(Duration::from_secs(10));
+    let starts = record_messages(&mut cluster, |envelope| match get_job_message(envelope)? {
+        ArchiveJobMessage::UploadRequest { spans, .. } => {
+            Some((spans.first()?.start.order_point.round, envelope.destination.node))
+        }
+        _ => None,
+    });
+    cluster.run_for(Duration::from_secs(10));
+    let assignments = BTreeSet::from_iter(starts.take());
+    let rounds = BTreeSet::from_iter(assignments.iter().map(|&(round, _)| round));
+    assert_eq!(assignments.len(), rounds.len(), "a span was repeated: {assignments:?}");
+    assert!(assignments.iter().any(|&(_, worker)| worker == workers[3]), "{assignments:?}");
 }
 
 /// The jobs' messages are dropped before cluster version 4 is active.
