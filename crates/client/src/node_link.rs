@@ -157,6 +157,10 @@ impl NodeLink {
         }
     }
 
+    pub fn is_connected(&self) -> bool {
+        self.connection.is_some()
+    }
+
     pub fn count_nodes(&self) -> usize {
         self.dialer.count_nodes()
     }

@@ -1,22 +1,29 @@
 //! The stream of applied transactions, from one replica or merged from one replica per shard.
 //!
 //! Invariants:
-//! - `next_position` is the least end of any shard. A shard is read only while it is at that
-//!   position, so the tail holds at most one frame per shard.
+//! - `next_position` is the least end of any shard. A shard is read while it is at that position, and
+//!   by a bounded size ahead while the tail waits long for another one.
 //! - All rows that the tail holds are of its `epoch`.
 
 mod merge;
 mod shard_stream;
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use lanecast_protocol::{
     Batch, CommitTime, Epoch, ErrorKind, Position, ResultCode, TailShard, Transaction, find_time,
 };
+use tokio::time::{Instant, sleep_until};
 
 use crate::ClientError;
 use crate::node_link::NodeLink;
 use merge::merge_rows;
 use shard_stream::ShardStream;
+
+/// After a wait of this length for some shards, the others are read too, so that all failed ones move at the same
+/// time. A replica sends a frame every 200 ms.
+const READ_AHEAD_DELAY: Duration = Duration::from_millis(250);
 
 /// Consecutive visible transactions of the global order; possibly none.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -52,6 +59,8 @@ pub struct Tail {
     known_head: Position,
     /// The shard that it reads, if other tails read the rest of the order.
     partial_shard: Option<TailShard>,
+    /// The start of the wait for the next position, which may span cancelled calls.
+    waiting_since: Option<Instant>,
 }
 
 impl Tail {
@@ -64,7 +73,14 @@ impl Tail {
     ) -> Tail {
         let streams = shards.iter().map(|&shard| ShardStream::new(replicas, shard, from));
         let partial_shard = shards[0].filter(|shard| usize::from(shard.count) > shards.len());
-        Tail { streams: streams.collect(), next_position: from, epoch, known_head, partial_shard }
+        Tail {
+            streams: streams.collect(),
+            next_position: from,
+            epoch,
+            known_head,
+            partial_shard,
+            waiting_since: None,
+        }
     }
 
     /// Returns the position below which all visible transactions have been yielded.
@@ -125,9 +141,23 @@ impl Tail {
     async fn receive_batch(&mut self) -> Result<TailBatch, ClientError> {
         let Tail { next_position: from, epoch, known_head, .. } = *self;
         // A cancelled call may have left outcomes.
-        let streams = self.streams.iter_mut();
-        let awaited = streams.filter(|stream| stream.end == from && stream.outcome.is_none());
-        join_all(awaited.map(|stream| stream.receive_rows(epoch, known_head))).await;
+        let (awaited, others): (Vec<_>, Vec<_>) = self
+            .streams
+            .iter_mut()
+            .partition(|stream| stream.end == from && stream.outcome.is_none());
+        let receive_rows =
+            join_all(awaited.into_iter().map(|stream| stream.receive_rows(epoch, known_head)));
+        let waiting_since = *self.waiting_since.get_or_insert_with(Instant::now);
+        let read_ahead = async {
+            sleep_until(waiting_since + READ_AHEAD_DELAY).await;
+            join_all(others.into_iter().map(|stream| stream.read_ahead(epoch, known_head))).await;
+            std::future::pending::<()>().await
+        };
+        tokio::select! {
+            biased;
+            _ = receive_rows => {}
+            () = read_ahead => {}
+        }
         let failures = self.streams.iter_mut().filter_map(|stream| stream.outcome.take()?.err());
         if let Some(failure) = failures.max_by_key(rank_failure) {
             return Err(failure);
@@ -135,6 +165,10 @@ impl Tail {
         self.check_division()?;
         let ends = self.streams.iter().map(|stream| stream.end);
         self.next_position = ends.min().expect("a tail has a stream");
+        // The wait lasts until every shard that was late has a connection again.
+        if self.next_position > from && self.streams.iter().all(ShardStream::is_connected) {
+            self.waiting_since = None;
+        }
         let rows = self.streams.iter_mut().map(|stream| &mut stream.rows);
         Ok(merge_rows(rows.collect(), self.next_position))
     }

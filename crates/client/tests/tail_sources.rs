@@ -3,6 +3,7 @@
 mod mock_cluster;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use lanecast_client::*;
@@ -19,13 +20,18 @@ enum Kind {
     Full,
     ApplyOnly,
     Shard,
+    OtherShard,
 }
 
 fn set_kinds(config: &mut ClusterConfig, kinds: &[Kind]) {
     for (endpoint, &kind) in config.rank_endpoints(Role::Replica, "east", 0).iter().zip(kinds) {
         let node = config.nodes.iter_mut().find(|node| node.id == endpoint.node).unwrap();
-        (node.apply_only, node.tail_shard) =
-            (kind != Kind::Full, (kind == Kind::Shard).then_some(SHARD));
+        node.apply_only = kind != Kind::Full;
+        node.tail_shard = match kind {
+            Kind::Full | Kind::ApplyOnly => None,
+            Kind::Shard => Some(SHARD),
+            Kind::OtherShard => Some(TailShard { index: 1, ..SHARD }),
+        };
     }
 }
 
@@ -123,6 +129,48 @@ async fn newer_list_of_full_replicas_excludes_no_replica_of_the_shard() {
         let _second = start_replica(&cluster, 1, build_frame(true));
         let _full = start_replica(&cluster, 2, build_error(discarded));
         assert_advances(reader.tail_shard(SHARD, Position(0), Epoch(0))).await;
+    }
+}
+
+/// After a region's loss, the shards would otherwise fail over one after another.
+#[tokio::test]
+async fn shard_that_is_ahead_leaves_a_silent_replica_while_the_tail_waits_for_another_shard() {
+    let kinds = [Kind::Shard, Kind::OtherShard, Kind::OtherShard, Kind::Full];
+    let (cluster, reader) = create_cluster(&kinds, &kinds, 0, 30);
+    let (sender, mut resumptions) = tokio::sync::mpsc::unbounded_channel();
+    let build_progress = |end| {
+        let (outcomes, times, batch) = Default::default();
+        Response::Transactions { outcomes, times, end, batch }
+    };
+    let has_resumed = Arc::new(AtomicBool::new(false));
+    let is_served = has_resumed.clone();
+    let _late =
+        cluster.start_node(Role::Replica, 0, move |_, request| match request.get_tail_start() {
+            Some(_) if is_served.load(Ordering::Relaxed) => {
+                vec![build_progress(Position(2 * END.0))]
+            }
+            Some(Position(0)) => vec![build_progress(Position(1))],
+            _ => Vec::new(),
+        });
+    // Each sends one frame per connection, and then falls silent.
+    let _others = [1, 2].map(|rank| {
+        let sender = sender.clone();
+        cluster.start_node(Role::Replica, rank, move |_, request| {
+            let from = request.get_tail_start().filter(|from| from.0 < 2 * END.0);
+            from.filter(|&from| from == END).into_iter().for_each(|from| _ = sender.send(from));
+            Vec::from_iter(from.map(|from| build_progress(Position(from.0 + END.0))))
+        })
+    });
+    let mut tail = reader.tail(Position(0));
+    tail.receive().await.unwrap();
+    assert_eq!(tail.get_next_position(), Position(1));
+    tokio::select! {
+        _ = resumptions.recv() => has_resumed.store(true, Ordering::Relaxed),
+        result = tail.receive() => panic!("the other shard has not moved: {result:?}"),
+    }
+    for expected in [END, Position(2 * END.0)] {
+        tail.receive().await.unwrap();
+        assert_eq!(tail.get_next_position(), expected);
     }
 }
 

@@ -1,5 +1,6 @@
 //! The frames of one shard of a tail, or of all lanes, across replica failovers.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -11,12 +12,18 @@ use super::merge::PendingRows;
 use crate::ClientError;
 use crate::node_link::NodeLink;
 
+/// No frame is read ahead once those that wait have this size or number.
+const QUEUED_BYTES_MAX: usize = 4 << 20;
+const QUEUED_FRAME_COUNT_MAX: usize = 1024;
+
 pub(super) struct ShardStream {
     link: NodeLink,
     shard: Option<TailShard>,
     /// All visible transactions of the shard below this position are yielded or in `rows`.
     pub end: Position,
     pub rows: PendingRows,
+    /// The frames after `rows`, each with its end.
+    queued_frames: VecDeque<(TailBatch, Position)>,
     /// The outcome of the last `receive_rows`, until the tail takes it.
     pub outcome: Option<Result<(), ClientError>>,
     /// How long the calls since the last progress have waited for positions that exist, or on stalled replicas.
@@ -33,6 +40,7 @@ impl ShardStream {
             shard,
             end: from,
             rows: PendingRows::default(),
+            queued_frames: VecDeque::new(),
             outcome: None,
             unserved_duration: Duration::ZERO,
             is_unserved: false,
@@ -42,19 +50,46 @@ impl ShardStream {
     /// Drops what it has received, and continues at `from` on a new connection.
     pub fn restart_at(&mut self, from: Position) {
         self.link.release_connections();
+        self.queued_frames.clear();
         (self.end, self.rows, self.outcome) = (from, PendingRows::default(), None);
     }
 
     /// Waits for a frame, and sets `rows`, `end` and `outcome`. The order is known to reach
     /// `known_head`. Requires that `rows` are empty. Cancel-safe.
     pub async fn receive_rows(&mut self, epoch: Epoch, known_head: Position) {
-        let from = self.end;
-        let mut outcome = Some(self.receive_frame(epoch, known_head).await);
+        let mut outcome = Some(match self.queued_frames.is_empty() {
+            true => self.receive_frame(epoch, known_head).await,
+            false => Ok(()),
+        });
         // Heartbeats accumulate while the tail waits for another shard.
-        while self.shard.is_some() && self.end == from && matches!(outcome, Some(Ok(()))) {
+        while self.shard.is_some()
+            && self.queued_frames.is_empty()
+            && matches!(outcome, Some(Ok(())))
+        {
             outcome = self.receive_frame(epoch, known_head).now_or_never();
         }
+        if let Some((batch, end)) = self.queued_frames.pop_front() {
+            (self.rows, self.end) = (batch.into(), end);
+        }
         self.outcome = Some(outcome.unwrap_or(Ok(())));
+    }
+
+    /// Queues frames up to the limits, which reveals a failed replica and replaces it. It ends at an error, which
+    /// `receive_rows` gets again. Cancel-safe.
+    pub async fn read_ahead(&mut self, epoch: Epoch, known_head: Position) {
+        while self.outcome.is_none()
+            && self.has_room()
+            && self.receive_frame(epoch, known_head).await.is_ok()
+        {}
+    }
+
+    fn has_room(&self) -> bool {
+        let sizes = self.queued_frames.iter().map(|(frame, _)| frame.batch.as_bytes().len());
+        self.queued_frames.len() < QUEUED_FRAME_COUNT_MAX && sizes.sum::<usize>() < QUEUED_BYTES_MAX
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.link.is_connected()
     }
 
     async fn receive_frame(
@@ -62,7 +97,8 @@ impl ShardStream {
         epoch: Epoch,
         known_head: Position,
     ) -> Result<(), ClientError> {
-        let (from, previous_duration) = (self.end, self.unserved_duration);
+        let from = self.queued_frames.back().map_or(self.end, |&(_, end)| end);
+        let previous_duration = self.unserved_duration;
         let request = Request::build_tail(from, epoch, self.shard);
         let parse_response = |response| parse_tail_frame(response, from);
         let stopwatch =
@@ -73,7 +109,7 @@ impl ShardStream {
         self.is_unserved = false;
         match frame? {
             TailFrame::Transactions(batch, end) if end > from => {
-                (self.rows, self.end) = (batch.into(), end);
+                self.queued_frames.push_back((batch, end));
                 self.link.record_tail_progress();
             }
             // A partitioned replica of release 0.4.0 reports its own applied position as the end of the order.
