@@ -71,6 +71,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Scrubbing the results](result-scrub.md)
 - [Checkpoints, packing and trimming](log-retention.md)
 - [The archive](archive.md)
+- [Dividing the archive among apply-only replicas](divided-archive.md)
 - [Ledger: account layout, interest run and digest](ledger.md)
 - [An independent model of holds, currencies and controls](ledger-model.md)
 - [Holds, currencies and controls](holds.md)

@@ -128,7 +128,7 @@ pub struct NodeConfig {
     /// The size beyond which the replica removes its oldest statements.
     pub statement_limit_mib: Option<u64>,
     /// Whether the node's replica receives only the bytes that its state machine, `statements` and
-    /// `tail_shard` need. It then writes no archive. Every other replica is a *full* one.
+    /// `tail_shard` need. Every other replica is a *full* one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub apply_only: bool,
     /// The lanes that an apply-only replica receives whole, and whose tails it serves.

@@ -9,7 +9,7 @@ use lanecast_protocol::{ClusterConfig, HistoryPolicy, Position, Role};
 use lanecast_testbed::cluster::PortReservation;
 use lanecast_testbed::workload::Topology;
 
-use crate::archive::{build_retention, trim_first_positions, wait_until_archived};
+use crate::archive::{build_retention, trim_first_positions, trim_positions, wait_until_archived};
 use crate::support::*;
 
 pub const FULL_REPLICAS: [&str; 2] = ["replica-east-1", "replica-east-2"];
@@ -142,7 +142,7 @@ async fn operator_adds_replicas_and_changes_their_kind() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "slow"]
-async fn only_full_replicas_write_the_archive() {
+async fn archive_and_trimming_continue_without_full_replicas_and_the_first_writer() {
     let mut cluster = TestCluster::start_with_options(|options| {
         options.topology = Some(build_mixed_topology());
         options.retention = build_retention(HistoryPolicy::Archive, "archive");
@@ -151,18 +151,18 @@ async fn only_full_replicas_write_the_archive() {
     let mut calls = trim_first_positions(&cluster).await;
     let load = Load::start(&cluster, "load", LoadOptions { rate: 1000, ..LoadOptions::default() });
     cluster.kill_nodes(&FULL_REPLICAS).unwrap();
-    // At least 8 s of load. A replica of rank 2 replaces a silent writer after 7 s.
-    load.wait_for_acknowledgements(8000).await;
+    load.wait_for_acknowledgements(1000).await;
+    cluster.kill_node("replica-east-3").unwrap();
+    load.wait_for_acknowledgements(1000).await;
     calls.extend(load.finish_calls().await);
+    calls.extend(trim_positions(&cluster, "divided").await);
     assert_all_acknowledged(&calls);
-    let (reader, down_nodes) = (cluster.get_status_reader(), cluster.list_down_nodes());
-    let status = reader.fetch_cluster_status(&[Role::Replica], &down_nodes).await;
-    let archives = status.iter_replicas().map(|(_, replica)| replica.archive.as_ref().unwrap());
-    assert_eq!(Vec::from_iter(archives.map(|archive| archive.is_writing)), [false; 4]);
-
-    FULL_REPLICAS.iter().for_each(|name| cluster.restart_node(name).unwrap());
     let end = cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
     wait_until_archived(&cluster, end).await;
+
+    for name in FULL_REPLICAS.into_iter().chain(["replica-east-3"]) {
+        cluster.restart_node(name).unwrap();
+    }
     cluster.verify_order(&calls).await;
     cluster.run_operation("verify").await;
 }

@@ -18,8 +18,10 @@ const FAILOVER_STAGGER: Duration = Duration::from_secs(2);
 /// The most times that the timeout doubles.
 const BACKOFF_COUNT_MAX: u32 = 4;
 
-/// The first successor replaces a writer that has sent no request for this long, and each further one waits as much longer.
-const SUCCESSION_TIMEOUT: Duration = Duration::from_millis(300);
+/// The first successor replaces a writer that has sent no request for this long, and none while it reads the head.
+const SUCCESSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// Each further successor waits this much longer.
+const SUCCESSION_STAGGER: Duration = Duration::from_millis(400);
 /// The workers of each region that can become the writer.
 const REGION_SUCCESSOR_COUNT: usize = 2;
 
@@ -119,7 +121,7 @@ impl Failover {
     pub fn find_succession_time(&self, successors: &[NodeId], node: NodeId) -> Option<Timestamp> {
         let (writer, requested_at) = self.last_request?;
         let index = successors.iter().filter(|&&id| id != writer).position(|&id| id == node)?;
-        Some(requested_at + SUCCESSION_TIMEOUT * (index as u32 + 1))
+        Some(requested_at + SUCCESSION_TIMEOUT + SUCCESSION_STAGGER * index as u32)
     }
 
     /// Records that another replica has appended while this one was writing.

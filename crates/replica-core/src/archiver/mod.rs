@@ -56,7 +56,7 @@ use writer::Writer;
 /// The interval between segments, and between reads of the head, unless snapshots are more frequent.
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// The shortest time between two segments, with workers. Only a heavy load fills spans that fast.
-const DIVIDED_SEGMENT_GAP_MIN: Duration = Duration::from_millis(200);
+const DIVIDED_SEGMENT_GAP_MIN: Duration = Duration::from_millis(150);
 /// After an append that lacked a block, a writer uploads alone for this long: a worker may use another archive.
 const SOLE_UPLOAD_DURATION: Duration = Duration::from_secs(10);
 const MISSING_RESULTS: &str = "the replica has not backfilled its results yet";

@@ -195,6 +195,9 @@ impl FeedSet {
 
     /// Closes `lane`. When it is opened again, it avoids the sources that have just failed.
     pub fn suspend_lane(&mut self, lane: LaneId) {
+        if let Some(feed) = self.lanes.get_mut(&lane) {
+            feed.record_stall(self.detector_clock.get_time(), &self.sources);
+        }
         let route = self.remove_lane(lane);
         self.suspended_routes.extend(route.map(|route| (lane, route)));
     }

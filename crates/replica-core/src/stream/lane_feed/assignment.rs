@@ -75,6 +75,14 @@ impl LaneFeed {
         }
     }
 
+    /// Counts it as a failure of the source in use if the lane has made no progress for that source's timeout.
+    pub fn record_stall(&mut self, time: DetectorTime, sources: &Sources) {
+        let demand = self.build_demand(time, sources);
+        if self.buffer.get_lag_count() > 0 && !self.get_delay(demand).is_zero() {
+            self.route.record_failure(self.range.source, 0.0, demand);
+        }
+    }
+
     /// Returns whether the lane has a backlog, or lacks more entries than jitter or its credit explain.
     pub fn is_lagging(&self) -> bool {
         self.has_backlog
