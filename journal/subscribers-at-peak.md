@@ -88,4 +88,4 @@ earlier 11 s had another cause than the replicas alone. The subscribers now have
 | [Subscriptions stood in for a trace](test-review-0.4.0-growth.md), without the operator's transactions | They no longer do. |
 | A part that still waited at the end of a trial wrote nothing | The first signal ends its waits, and it reports that as a violation. It waits for the replicas before it computes its sums, and for a bounded time. |
 
-[Dividing the archive](tail-shards.md#dividing-the-archive-a-design-not-built) is still not built.
+The archive was [divided later](divided-archive.md).

@@ -80,7 +80,9 @@ Not tried, in order of the expected gain:
    Since then probes only poll, and a replica closes a control link to another one that was unused for a minute (`replica_closes_an_unused_link_to_a_replica_and_dials_it_again`). No fleet was measured again.
 3. The check of the ledger's blocks is 6% of a replica's thread, and decompression 9%, at 60,000 tx/s.
 
-## Dividing the archive: a design, not built
+## Dividing the archive: a first design
+
+[Another one was built](divided-archive.md).
 
 The writer, and one reader per region that reads each block back, still carry every byte. Dividing them by lane needs a new format, and a merge in every replay and restore. **Dividing by time needs neither**, since a
 segment already lists blocks of consecutive positions, whoever has uploaded them.

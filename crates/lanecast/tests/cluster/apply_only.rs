@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_client::{ClientError, ClientOptions, Reader};
-use lanecast_protocol::{ClusterConfig, HistoryPolicy, Position, Role};
+use lanecast_protocol::{ClusterConfig, HistoryPolicy, Position};
 use lanecast_testbed::cluster::PortReservation;
 use lanecast_testbed::workload::Topology;
 
