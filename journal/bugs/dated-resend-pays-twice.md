@@ -16,4 +16,7 @@ To save that claim, `e36e5277` looked up the marker of the `MsgId` on 62 dates, 
 | An interrupted file and its resend kept each other `PDNG` | Nothing said which was first |
 | With discarded history, a file of new payments with a daily counter was `PDNG` | It needed the payloads to tell messages apart |
 
-The claims already solve all three, so it was deleted.
+The claims already solve all three, so it was deleted. The same model found one fault in the second design: after a killed command, the later date's own `TxId` claim passed for that of the earlier date's payment, which gave it that `ACSC`.
+A claim now leads only to an ID of its date: `an_interrupted_dated_message_or_its_resend_is_paid`.
+
+For 50,000 transfers, it measured 2.4 to 2.8 s before all these fixes and 3.5 to 3.8 s after them; 2.5 to 3.1 and 4.2 to 4.7 s with reused `TxId`s; and 6.0 to 7.3 and 7.3 to 8.3 s with dated IDs. Only the earlier build had link-time optimization, and the machine was busy.

@@ -343,14 +343,26 @@ fn a_dated_message_that_is_resent_with_another_date_is_not_paid_again() {
 
 #[test]
 fn an_interrupted_dated_message_or_its_resend_is_paid() {
-    for poll_count in 0..30 {
-        let order = ModelOrder::default();
-        let mut first = order.submit_version("I1 T1 U1", true).boxed_local();
-        (0..poll_count).find_map(|_| first.as_mut().now_or_never());
-        let mut statuses = ["I1 T1 U2 D1", "I1 T1 U1"].map(|version| order.run_step(version, true));
-        statuses.sort_unstable();
-        assert_eq!((statuses, order.list_payments().len()), (["ACSC", "PDNG"], 1), "{poll_count}");
+    for [first, resend] in [["I1 T1 U1", "I1 T1 U2 D1"], ["T1", "T1 D1"], ["T1", "T1 D1 S2"]] {
+        for poll_count in 0..30 {
+            let order = ModelOrder::default();
+            let mut submission = order.submit_version(first, true).boxed_local();
+            (0..poll_count).find_map(|_| submission.as_mut().now_or_never());
+            for _ in 0..2 {
+                let mut statuses = [resend, first].map(|version| order.run_step(version, true));
+                statuses.sort_unstable();
+                let actual = (statuses, order.list_payments().len());
+                assert_eq!(actual, (["ACSC", "PDNG"], 1), "{resend} poll_count={poll_count}");
+            }
+        }
     }
+}
+
+/// Open bug: the claim of `U2` describes the pending version, and has only a digest of its `InstrId`.
+#[test]
+#[should_panic(expected = "U2 PDNG")]
+fn a_pending_resend_that_drops_its_instruction_id_is_not_paid() {
+    ModelOrder::default().check_steps("I1 M2 ACSC, I1 U2 PDNG, U2 PDNG", false, 1);
 }
 
 /// One of the equal transfers is cancelled, so the two have different statuses.

@@ -87,10 +87,14 @@ impl Search<'_> {
 
     /// Returns the claim that has led to `candidate`, as far as that is known.
     fn find_holder(&self, candidate: &Candidate) -> Option<&Holder> {
-        let text = BusinessDate::split_id(&candidate.id).1;
+        let (date, text) = BusinessDate::split_id(&candidate.id);
         self.holders.iter().find(|holder| {
             holder.position < candidate.position
-                && holder.claim.as_ref().is_none_or(|claim| claim.paid_as.as_bytes() == text)
+                && holder.claim.as_ref().is_none_or(|claim| {
+                    // Only a `UETR` is one payment on all dates.
+                    let has_date = date.is_none() || date == claim.settlement_date;
+                    claim.paid_as.as_bytes() == text && (has_date || claim.find_uetr().is_some())
+                })
         })
     }
 
