@@ -23,6 +23,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Commit times from clocks that agree now](clock-agreement.md)
 - [A leader whose two clocks both stop](suspended-leader.md)
 - [The client's clock confirms a leader's time](client-clock.md)
+- [Nodes without lanes as witnesses of the time](clock-witnesses.md)
 - [Naming a node whose stops are short](stutter-status.md)
 
 ## Disks and restores
@@ -197,7 +198,6 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 
 ## Open bugs
 
-- [One absent lane node stops submissions over HTTP](bug-absent-lane-node-stops-http.md)
 - [A flood raises the other banks' latency for as long as it lasts](bug-flood-raises-latency.md)
 - [Leaders change without end on a starved fleet of five members](bug-full-size-churn.md)
 - [One damaged page on each member lost a lane's trimmed IDs](bug-id-index-is-never-scrubbed.md)

@@ -1,6 +1,6 @@
 # Commit times from clocks that agree now
 
-[A later design](suspended-leader.md) replaces the two rules for a stop of both clocks.
+[A later design](suspended-leader.md) replaces the two rules for a stop of both clocks, and [witnesses](clock-witnesses.md) end the outages under Cost.
 
 ## Problem
 

@@ -10,15 +10,24 @@
 //!
 //! A stop of both clocks expires nothing. Each transaction therefore needs a reading of another machine's clock
 //! from after its submission: its client's, or a peer's. See `journal/client-clock.md`.
+//!
+//! While the lane nodes' clocks do not agree, or none on another machine agrees, the clocks of *witnesses* are
+//! sampled too, and each machine has one vote. See `journal/clock-witnesses.md`.
+
+mod agreement;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::DegradationCause::{UnconfirmedClock, WrongClock};
 use lanecast_protocol::{
-    ClockStamp, ClusterConfig, CommitTime, Degradation, Endpoint, LaneMessage, NodeConfig, NodeId,
-    Outbox, Role, Timestamp,
+    ClockStamp, ClusterConfig, CommitTime, Degradation, Endpoint, NodeConfig, NodeId, Outbox, Role,
+    Timestamp,
 };
+
+use self::agreement::{Vote, find_agreed_unix_ms, has_majority, is_within_tolerance};
+use self::witnesses::select_witnesses;
 
 /// Clocks agree within this difference, and a sample expires at this age.
 pub const TOLERANCE_MS: u64 = 2000;
@@ -59,41 +68,87 @@ impl Sample {
     }
 }
 
-#[derive(Default)]
 struct Peer {
+    /// The role that answers probes. It is `Lane` unless the peer is a witness.
+    role: Role,
+    /// The first peer that has the same host.
+    machine: NodeId,
+    has_local_host: bool,
+    has_answered: bool,
     /// Oldest first. Each shows a later time than the next, because its reply was delayed less.
     samples: Vec<Sample>,
     probed_at: Option<ClockStamp>,
-    /// Whether it shares this node's machine while another lane node does not. It then confirms no time.
-    is_colocated: bool,
+}
+
+impl Peer {
+    /// Returns the latest time that an unexpired sample shows.
+    fn read_unix_ms(&self, now: ClockStamp) -> Option<u64> {
+        self.samples.iter().find_map(|sample| sample.extrapolate_unix_ms(now))
+    }
+
+    fn has_recent_sample(&self, now: ClockStamp) -> bool {
+        (self.samples.last()).is_some_and(|last| is_recent(last.requested_at, now, RENEWAL_AGE_MS))
+    }
+
+    fn is_remote_lane_node(&self) -> bool {
+        self.role == Role::Lane && !self.has_local_host
+    }
 }
 
 #[derive(Default)]
 pub struct WallClock {
     /// This machine's clock, which the driver sets before each step.
     pub local_unix_ms: u64,
-    /// The other lane nodes.
+    /// The other lane nodes and, if there are any, the witnesses.
     peers: BTreeMap<NodeId, Peer>,
+    /// Whether a lane node on another host is a member of a lane or has answered. Otherwise every node counts
+    /// as a machine of its own.
+    has_remote_lane_node: bool,
+    /// Whether the lane nodes' clocks did not suffice at the last `update_time`.
+    needs_witnesses: bool,
+    /// Whether the machines, with the witnesses, then agreed. Only then does a witness confirm a time.
+    has_witness_time: bool,
     /// The last agreed time, and when it was decided.
     last_time: Option<(ClockStamp, CommitTime)>,
     /// Since when the clocks have not agreed.
     unconfirmed_since: Option<Timestamp>,
-    /// Since when the clocks have not agreed, or the local clock has differed from their time.
+    /// Whether that has lasted for `FAULT_DURATION_MIN`.
+    is_unconfirmed: bool,
+    /// Since when the clocks have not agreed, or none on another machine has agreed.
+    unconfirmable_since: Option<Timestamp>,
+    /// Since when that has been the case, or the local clock has differed from the agreed time.
     faulty_since: Option<Timestamp>,
     fault: Option<Degradation>,
 }
 
 impl WallClock {
-    /// Takes the other lane nodes from a revision of the cluster file.
+    /// Takes the other lane nodes and the witnesses from a revision of the cluster file.
     pub fn update_config(&mut self, config: &ClusterConfig, node: &NodeConfig) {
-        let peers = (config.nodes.iter())
+        let lane_peers = (config.nodes.iter())
             .filter(|peer| peer.roles.contains(&Role::Lane) && peer.id != node.id);
-        let has_remote_peer = peers.clone().any(|peer| peer.get_host() != node.get_host());
-        let peers = peers.map(|peer| {
-            let is_colocated = has_remote_peer && peer.get_host() == node.get_host();
-            (peer.id, Peer { is_colocated, ..self.peers.remove(&peer.id).unwrap_or_default() })
+        let mut peers = Vec::from_iter(lane_peers.map(|peer| (peer, Role::Lane)));
+        if !peers.is_empty() {
+            peers.extend(select_witnesses(config, node));
+        }
+        let mut machines = BTreeMap::new();
+        let peers = peers.into_iter().map(|(peer, role)| {
+            let machine = *machines.entry(peer.get_host()).or_insert(peer.id);
+            let has_local_host = peer.get_host() == node.get_host();
+            let (has_answered, samples, probed_at) = (self.peers.remove(&peer.id))
+                .map(|known| (known.has_answered, known.samples, known.probed_at))
+                .unwrap_or_default();
+            (peer.id, Peer { role, machine, has_local_host, has_answered, samples, probed_at })
         });
         self.peers = peers.collect();
+        self.has_remote_lane_node = self.peers.iter().any(|(id, peer)| {
+            peer.is_remote_lane_node()
+                && (peer.has_answered || config.lanes.iter().any(|lane| lane.members.contains(id)))
+        });
+    }
+
+    /// Returns whether `peer` shares this node's machine while a lane node does not. It then confirms no time.
+    fn is_colocated(&self, peer: &Peer) -> bool {
+        self.has_remote_lane_node && peer.has_local_host
     }
 
     pub fn build_stamp(&self, now: Timestamp) -> ClockStamp {
@@ -118,7 +173,7 @@ impl WallClock {
 
     /// Returns whether the clocks have not agreed for `FAULT_DURATION_MIN`.
     pub fn is_unconfirmed(&self) -> bool {
-        self.fault.is_some_and(|fault| fault.cause == UnconfirmedClock)
+        self.is_unconfirmed
     }
 
     /// Records that the clock of `source` showed `unix_ms` after `requested_at`, at least about
@@ -136,6 +191,8 @@ impl WallClock {
         let Some(peer) = peer.filter(|_| is_recent(requested_at, now, TOLERANCE_MS)) else {
             return;
         };
+        peer.has_answered = true;
+        self.has_remote_lane_node |= peer.is_remote_lane_node();
         let unix_ms_max = unix_ms.saturating_add(measure_elapsed_ms(requested_at, now));
         let unix_ms = unix_ms.saturating_add(one_way_delay.as_millis() as u64).min(unix_ms_max);
         // An older sample above `unix_ms_max` is from before a step.
@@ -160,7 +217,7 @@ impl WallClock {
         let Some((now, time)) = self.last_time.filter(|_| self.has_time()) else { return false };
         self.peers.is_empty()
             || (self.iter_readings_since(start, now))
-                .any(|unix_ms| unix_ms.abs_diff(time.to_unix_ms()) <= TOLERANCE_MS)
+                .any(|unix_ms| is_within_tolerance(unix_ms, time.to_unix_ms()))
     }
 
     /// Discards the samples from before `start` if a later one is ahead of the agreed time by more than a client's
@@ -168,10 +225,11 @@ impl WallClock {
     /// Returns whether any was discarded.
     pub fn discard_contradicted_samples(&mut self, start: Timestamp) -> bool {
         let Some((now, time)) = self.last_time.filter(|_| self.has_time()) else { return false };
-        let is_contradicted = self.iter_readings_since(start, now).any(|unix_ms| {
-            unix_ms > time.to_unix_ms() + CLIENT_LEAD_MS_MAX
-                && unix_ms.abs_diff(now.unix_ms) <= TOLERANCE_MS
-        });
+        let is_contradicted = is_within_tolerance(time.to_unix_ms(), now.unix_ms)
+            && self.iter_readings_since(start, now).any(|unix_ms| {
+                unix_ms > time.to_unix_ms() + CLIENT_LEAD_MS_MAX
+                    && is_within_tolerance(unix_ms, now.unix_ms)
+            });
         let mut has_discarded = false;
         for peer in self.peers.values_mut().filter(|_| is_contradicted) {
             let sample_count = peer.samples.len();
@@ -183,7 +241,9 @@ impl WallClock {
 
     /// Returns the clock of each other machine that has a sample which was requested at or after `start`.
     fn iter_readings_since(&self, start: Timestamp, now: ClockStamp) -> impl Iterator<Item = u64> {
-        let peers = self.peers.values().filter(|peer| !peer.is_colocated);
+        let peers = self.peers.values().filter(|peer| {
+            !self.is_colocated(peer) && (peer.role == Role::Lane || self.has_witness_time)
+        });
         let samples = peers.filter_map(|peer| peer.samples.last());
         (samples.filter(move |sample| sample.requested_at.time >= start))
             .filter_map(move |sample| sample.extrapolate_unix_ms(now))
@@ -191,20 +251,17 @@ impl WallClock {
 
     /// Returns whether `node` has answered a message of this node from the last second.
     pub fn has_recent_sample(&self, now: Timestamp, node: NodeId) -> bool {
-        let sample = self.peers.get(&node).and_then(|peer| peer.samples.last());
-        sample.is_some_and(|sample| {
-            is_recent(sample.requested_at, self.build_stamp(now), RENEWAL_AGE_MS)
-        })
+        self.peers.get(&node).is_some_and(|peer| peer.has_recent_sample(self.build_stamp(now)))
     }
 
     /// Probes the peers that have a valid sample, however recent it is.
     pub fn send_confirmation_probes(&self, now: Timestamp, outbox: &mut Outbox) {
         let stamp = self.build_stamp(now);
         for (&node, peer) in &self.peers {
-            if peer.samples.last().is_some_and(|sample| sample.extrapolate_unix_ms(stamp).is_some())
+            if (peer.role == Role::Lane || self.needs_witnesses)
+                && peer.read_unix_ms(stamp).is_some()
             {
-                let destination = Endpoint { node, role: Role::Lane };
-                outbox.send_message(destination, LaneMessage::WallClockProbe(stamp));
+                outbox.send_wall_clock_probe(Endpoint { node, role: peer.role }, stamp);
             }
         }
     }
@@ -213,13 +270,12 @@ impl WallClock {
     pub fn send_probes(&mut self, now: Timestamp, outbox: &mut Outbox) {
         let stamp = self.build_stamp(now);
         for (&node, peer) in &mut self.peers {
-            let requested_at = peer.samples.last().map(|sample| sample.requested_at);
-            if requested_at.is_none_or(|start| !is_recent(start, stamp, RENEWAL_AGE_MS))
+            if (peer.role == Role::Lane || self.needs_witnesses)
+                && !peer.has_recent_sample(stamp)
                 && peer.probed_at.is_none_or(|start| !is_recent(start, stamp, PROBE_INTERVAL_MS))
             {
                 peer.probed_at = Some(stamp);
-                let destination = Endpoint { node, role: Role::Lane };
-                outbox.send_message(destination, LaneMessage::WallClockProbe(stamp));
+                outbox.send_wall_clock_probe(Endpoint { node, role: peer.role }, stamp);
             }
         }
     }
@@ -232,15 +288,21 @@ impl WallClock {
         find_reported_ms: impl Fn(NodeId) -> Option<u64>,
     ) {
         let stamp = self.build_stamp(now);
-        let unix_ms = self.find_agreed_unix_ms(stamp, find_reported_ms);
+        let unix_ms = self.select_unix_ms(stamp, find_reported_ms);
         let time = unix_ms.and_then(CommitTime::from_unix_ms);
         self.last_time = time.map(|time| (stamp, time)).or(self.last_time);
 
-        let is_faulty =
-            time.is_none_or(|time| time.to_unix_ms().abs_diff(self.local_unix_ms) > TOLERANCE_MS);
         self.unconfirmed_since = time.is_none().then(|| self.unconfirmed_since.unwrap_or(now));
+        self.is_unconfirmed = (self.unconfirmed_since)
+            .is_some_and(|start| now.duration_since(start) >= FAULT_DURATION_MIN);
+        let is_unconfirmable = !self.is_confirmed_since(Timestamp::default());
+        let is_faulty = is_unconfirmable
+            || unix_ms.is_some_and(|unix_ms| !is_within_tolerance(unix_ms, self.local_unix_ms));
+        self.unconfirmable_since =
+            is_unconfirmable.then(|| self.unconfirmable_since.unwrap_or(now));
         self.faulty_since = is_faulty.then(|| self.faulty_since.unwrap_or(now));
-        let starts = [(UnconfirmedClock, self.unconfirmed_since), (WrongClock, self.faulty_since)];
+        let starts =
+            [(UnconfirmedClock, self.unconfirmable_since), (WrongClock, self.faulty_since)];
         let fault = starts.into_iter().find_map(|(cause, start)| {
             let duration = now.duration_since(start?);
             let duration_ms = duration.as_millis() as u64;
@@ -257,31 +319,57 @@ impl WallClock {
         }
     }
 
-    /// Returns the median, or the local clock if that agrees with it and is later: a delayed reply makes a
-    /// sample early. Requires that most clocks agree with the median, and two unless there is no peer.
-    fn find_agreed_unix_ms(
-        &self,
+    /// Returns the agreed time, and selects the clocks that decide it.
+    fn select_unix_ms(
+        &mut self,
         now: ClockStamp,
         find_reported_ms: impl Fn(NodeId) -> Option<u64>,
     ) -> Option<u64> {
-        let (mut sampled, mut reported) = (vec![now.unix_ms], Vec::new());
-        for (&node, peer) in &self.peers {
-            match peer.samples.iter().find_map(|sample| sample.extrapolate_unix_ms(now)) {
-                Some(unix_ms) => sampled.push(unix_ms),
-                None => reported.extend(find_reported_ms(node)),
+        (self.needs_witnesses, self.has_witness_time) = (false, false);
+        if self.peers.is_empty() {
+            return Some(now.unix_ms);
+        }
+        let lane_peers = self.peers.iter().filter(|(_, peer)| peer.role == Role::Lane);
+        let votes = Vec::from_iter(lane_peers.filter_map(|(&node, peer)| {
+            let sample = peer.read_unix_ms(now).map(Vote::Sample);
+            Some((node, peer, sample.or_else(|| find_reported_ms(node).map(Vote::Report))?))
+        }));
+        let lane_ms = find_agreed_unix_ms(now.unix_ms, votes.iter().map(|&(.., vote)| vote));
+
+        // A sample that is overdue may be that of a crashed node, so the witnesses are asked before it expires.
+        let recent_votes = votes.iter().map(|&(node, peer, vote)| match vote {
+            Vote::Sample(unix_ms) if !peer.has_recent_sample(now) => {
+                (node, peer, Vote::Report(unix_ms))
+            }
+            vote => (node, peer, vote),
+        });
+        let is_sufficient = lane_ms.is_some_and(|unix_ms| {
+            let mut votes = recent_votes.clone();
+            let all_votes = votes.clone().map(|(.., vote)| vote).chain([Vote::Sample(now.unix_ms)]);
+            has_majority(unix_ms, all_votes)
+                && votes.any(|(_, peer, vote)| {
+                    !self.is_colocated(peer)
+                        && matches!(vote, Vote::Sample(ms) if is_within_tolerance(ms, unix_ms))
+                })
+        });
+        if is_sufficient {
+            return lane_ms;
+        }
+
+        let witnesses = self.peers.iter().filter(|(_, peer)| peer.role != Role::Lane);
+        let witness_votes = witnesses.map(|(&node, peer)| {
+            (node, peer, peer.read_unix_ms(now).map_or(Vote::Missing, Vote::Sample))
+        });
+        let mut machine_votes = BTreeMap::new();
+        for (node, peer, vote) in recent_votes.chain(witness_votes) {
+            if !self.is_colocated(peer) {
+                let machine = if self.has_remote_lane_node { peer.machine } else { node };
+                let machine_vote = machine_votes.entry(machine).or_insert(vote);
+                *machine_vote = vote.select_better(*machine_vote);
             }
         }
-        let median_index = sampled.len() / 2;
-        let median_ms = *sampled.select_nth_unstable(median_index).1;
-        let agrees = |unix_ms: &&u64| unix_ms.abs_diff(median_ms) <= TOLERANCE_MS;
-        let agreeing_count = sampled.iter().filter(agrees).count();
-        // A report of unknown age confirms nothing. It counts against the median, so that after a step of
-        // one region's clocks the first replies, which are from that region, are no majority.
-        let differing_count =
-            sampled.iter().chain(&reported).filter(|unix_ms| !agrees(unix_ms)).count();
-        let is_agreed =
-            agreeing_count > differing_count && (agreeing_count >= 2 || self.peers.is_empty());
-        let local_ms = Some(&now.unix_ms).filter(agrees);
-        is_agreed.then(|| local_ms.map_or(median_ms, |&local_ms| local_ms.max(median_ms)))
+        let witness_ms = find_agreed_unix_ms(now.unix_ms, machine_votes.values().copied());
+        (self.needs_witnesses, self.has_witness_time) = (true, witness_ms.is_some());
+        witness_ms.or(lane_ms)
     }
 }

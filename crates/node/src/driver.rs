@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use lanecast_gateway::Gateway;
 use lanecast_protocol::{
-    Deferral, Input, Outbox, RoleCore, Schedule, Timestamp, discard_malformed_messages,
+    Deferral, Input, Outbox, RoleCore, Schedule, Timestamp, answer_witness_probes,
+    discard_malformed_messages,
 };
 use lanecast_transport::{Bus, BusHandle, read_clock};
 
@@ -47,6 +48,11 @@ impl<Core: RoleCore> Executor<Core> for Outbox {
     }
 }
 
+/// Returns the time since the Unix epoch.
+pub(crate) fn read_wall_clock() -> Duration {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
 /// Sets the wall clock of a gateway before each step.
 #[derive(Default)]
 pub(crate) struct GatewayExecutor(Outbox);
@@ -59,7 +65,7 @@ impl Executor<Gateway> for GatewayExecutor {
         inputs: &mut Vec<Input>,
         bus: &mut Bus,
     ) -> Result<Schedule, NodeError> {
-        gateway.set_wall_clock(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
+        gateway.set_wall_clock(read_wall_clock());
         self.0.execute_step(gateway, now, inputs, bus)
     }
 }
@@ -77,7 +83,7 @@ pub fn drive_role<Core>(
     let (endpoint, config) = (handle.get_endpoint(), handle.get_view().config.clone());
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let (mut bus, mut timer, mut inputs) = (Bus::start(handle), Timer::new()?, Vec::new());
-        let mut logged_sources = BTreeSet::new();
+        let (mut logged_sources, mut probe_replies) = (BTreeSet::new(), Outbox::default());
         connect_standby_links(&mut bus, &config, endpoint);
         loop {
             let now = read_clock();
@@ -98,6 +104,10 @@ pub fn drive_role<Core>(
                 result = timer.wait_until(deadline) => result?,
             }
             discard_malformed_messages(&mut inputs, config.lanes.len(), &mut logged_sources);
+            answer_witness_probes(&mut inputs, read_wall_clock, &mut probe_replies);
+            if !probe_replies.messages.is_empty() {
+                bus.send(&mut probe_replies);
+            }
             for input in &inputs {
                 if let Input::ConfigChanged(config) = input {
                     connect_standby_links(&mut bus, config, endpoint);

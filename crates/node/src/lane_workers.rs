@@ -169,7 +169,7 @@ impl Executor<LaneHost> for LaneWorkers {
         bus: &mut Bus,
     ) -> Result<Schedule, NodeError> {
         self.completion_queue.move_completions(&mut self.completions);
-        host.set_wall_clock(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
+        host.set_wall_clock(crate::driver::read_wall_clock());
         let schedule = host.run_step(now, inputs, self.completions.drain(..), &mut self.effects)?;
         self.proof_store.store_proof(host.build_disk_proof());
         self.submit_work();

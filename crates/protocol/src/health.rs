@@ -81,7 +81,8 @@ pub enum DegradationCause {
     Disk,
     /// Its ticks: it is paused or lacks CPU time.
     Cpu,
-    /// The wall clocks that it hears do not agree, or it hears none. It admits no transaction.
+    /// The wall clocks that it hears do not agree, or it hears none, so it admits no transaction. Or only those of
+    /// its own machine agree, so it admits only those that a client's clock confirms.
     UnconfirmedClock,
     /// Its wall clock differs from those that agree, whose time it uses.
     WrongClock,

@@ -59,6 +59,7 @@ mod status;
 mod stored_batch;
 mod tail_shard;
 mod time;
+mod witness_probe;
 mod word_checksum;
 mod zstd_frame;
 
@@ -126,4 +127,5 @@ pub use status::*;
 pub use stored_batch::{BatchFormat, StoredBatch};
 pub use tail_shard::{InvalidShard, TAIL_SHARD_COUNT_MAX, TailShard, tail_shard_text};
 pub use time::Timestamp;
+pub use witness_probe::{WitnessProbe, answer_witness_probes};
 pub use word_checksum::{Checked, WordChecksum};

@@ -113,6 +113,7 @@ impl NodeMessage {
             NodeMessage::Aggregator(message) => message.list_senders(),
             NodeMessage::Replica(message) => message.list_senders(),
             NodeMessage::Relay(message) => message.list_senders(),
+            NodeMessage::WitnessProbe(_) => &[Role::Lane],
         }
     }
 }
@@ -124,7 +125,6 @@ impl LaneMessage {
             Consensus { .. }
             | Health(_)
             | WallClockProbe(_)
-            | WallClockReply { .. }
             | TickRequest { .. }
             | VotersRequest { .. }
             | Voters { .. }
@@ -139,6 +139,7 @@ impl LaneMessage {
             | AppendDemands(_)
             | AppendLimits(_)
             | RateReply { .. } => &[Role::Lane],
+            WallClockReply { .. } => &[Role::Lane, Role::Gateway, Role::Aggregator, Role::Replica],
             RecoveryProbeReply { .. } => &[Role::Lane, Role::Aggregator, Role::Replica],
             Forward { .. }
             | IdQuery(_)

@@ -91,6 +91,7 @@ impl NodeMessage {
             || matches!(
                 self,
                 NodeMessage::Replica(ReplicaMessage::ArchiveJob(_))
+                    | NodeMessage::WitnessProbe(_)
                     | NodeMessage::Gateway(
                         GatewayMessage::RelayOffer { .. } | GatewayMessage::Credit { .. }
                     )

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AggregatorMessage, Batch, ConsensusMessage, Entry, FeedCursor, FeedEntries, GatewayMessage,
     IdQuery, LaneMessage, Message, MessageExtension, RelayMessage, ReplicaMessage, Role,
-    SnapshotMessage, StoredBatch, Summary,
+    SnapshotMessage, StoredBatch, Summary, WitnessProbe,
 };
 
 pub const SUBSCRIPTION_RENEWAL: Duration = Duration::from_millis(100);
@@ -39,6 +39,8 @@ pub enum NodeMessage {
     Aggregator(AggregatorMessage),
     Replica(ReplicaMessage),
     Relay(RelayMessage),
+    /// The driver answers it for any role, with [`crate::answer_witness_probes`].
+    WitnessProbe(WitnessProbe),
 }
 
 impl NodeMessage {
@@ -49,6 +51,7 @@ impl NodeMessage {
             NodeMessage::Aggregator(_) => Role::Aggregator,
             NodeMessage::Replica(_) => Role::Replica,
             NodeMessage::Relay(_) => Role::Relay,
+            NodeMessage::WitnessProbe(probe) => probe.receiver,
         }
     }
 
@@ -64,6 +67,7 @@ impl NodeMessage {
                 message.into()
             }
             NodeMessage::Replica(message) => message.into(),
+            NodeMessage::WitnessProbe(_) => "WitnessProbe",
         }
     }
 
@@ -144,7 +148,7 @@ impl NodeMessage {
                         | LaneMessage::RelayedQuery { .. }
                 )
             }
-            NodeMessage::Gateway(_) => false,
+            NodeMessage::Gateway(_) | NodeMessage::WitnessProbe(_) => false,
             NodeMessage::Aggregator(message) => matches!(message, AggregatorMessage::Marks { .. }),
             NodeMessage::Replica(ReplicaMessage::Relay(message)) | NodeMessage::Relay(message) => {
                 matches!(message, RelayMessage::Feed(_) | RelayMessage::FeedHeartbeat { .. })

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::{MemberStatus, ProcessStatus, ReplicaStatus, RoleStatus, Round, TransferStatus};
+use crate::{
+    DegradationCause, MemberStatus, ProcessStatus, ReplicaStatus, RoleStatus, Round, TransferStatus,
+};
 
 /// A member within this distance of the head can commit without a noticeable catch-up.
 const MEMBER_LAG_MAX: Duration = Duration::from_millis(300);
@@ -80,10 +82,15 @@ pub fn check_readiness(
 fn check_member_readiness(member: &MemberStatus, round_duration: Duration) -> Result<(), String> {
     let progress = member.measurements;
     let lag = compute_round_lag(progress.synced_round, progress.head_round, round_duration);
+    let degradation = progress.node_health.degradation;
     if !member.is_voter {
         Err("the member does not vote".to_owned())
     } else if let Some(percent) = member.id_copy_percent {
         Err(format!("the member has copied {percent}% of the IDs"))
+    } else if degradation.is_some_and(|fault| fault.cause == DegradationCause::UnconfirmedClock) {
+        Err("no other machine's wall clock confirms the time; correct the clocks, or start a lane \
+             node, gateway, aggregator or replica on another machine"
+            .to_owned())
     } else if member.leader.is_none() || progress.is_leader_suspected {
         Err("the member has no leader".to_owned())
     } else if lag > MEMBER_LAG_MAX {

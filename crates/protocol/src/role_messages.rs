@@ -87,7 +87,7 @@ pub enum LaneMessage {
 
     /// From a lane node whose health reports have brought no recent sample of the receiver's wall clock.
     WallClockProbe(ClockStamp),
-    /// The reply: the sender's wall clock, and the stamp of the probe.
+    /// The reply to that or to a [`crate::WitnessProbe`]: the sender's wall clock, and the stamp of the probe.
     WallClockReply { echoed_stamp: ClockStamp, unix_ms: u64 },
 
     /// From a gateway that has long had no leader for a lane that advances: asks for a

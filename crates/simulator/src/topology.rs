@@ -40,6 +40,8 @@ pub struct Topology {
     /// Dedicated processes; 0 puts the role in the first two lane nodes of each region.
     pub aggregator_count: usize,
     pub relay_count: usize,
+    /// Whether nodes without lanes answer probes of their wall clocks, as they do from cluster version 4 on.
+    pub has_witnesses: bool,
     /// With `log_cache_mib = 0`, every entry is evicted as early as under heavy load.
     pub settings: Settings,
     pub retention: RetentionConfig,
@@ -72,6 +74,7 @@ impl Default for Topology {
             gateway_count: 0,
             aggregator_count: 0,
             relay_count: 0,
+            has_witnesses: true,
             settings: if cfg!(feature = "no-idle-ticks") {
                 Settings { idle_tick_ms: 1, ..Settings::default() }
             } else {

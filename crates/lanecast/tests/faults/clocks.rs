@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use lanecast_protocol::DegradationCause::{self, UnconfirmedClock, WrongClock};
+use lanecast_protocol::Role;
 
 use crate::scenario::*;
 use crate::support::*;
@@ -110,6 +111,34 @@ async fn one_wrong_wall_clock_is_reported_and_changes_no_commit_time() {
     scenario.verify_history().await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs libfaketime"]
+async fn one_wrong_wall_clock_and_one_crash_stop_no_write() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    restart_nodes_with_libfaketime(&mut scenario).await;
+    let load = scenario.start_load().await;
+    set_clock_offset(&scenario, EAST, HOUR_S);
+    wait_for_cause(&scenario, EAST, WrongClock).await;
+    scenario.kill_node(WEST).unwrap();
+    // The crashed node's last samples expire.
+    tokio::time::sleep(2 * STEP_INTERVAL).await;
+    load.wait_for_acknowledgements(PROGRESS_COUNT).await;
+
+    let calls = scenario.finish_load(load).await;
+    assert_prompt_answers(&calls);
+    assert_correct_times(&scenario, &calls).await;
+    scenario.restart_node(WEST).unwrap();
+    scenario.verify_history().await;
+}
+
+/// Stops the replicas, which are the only witnesses, and returns their names.
+fn pause_witnesses(scenario: &mut Scenario) -> Vec<String> {
+    let nodes = scenario.get_config().nodes.iter().filter(|node| !node.roles.contains(&Role::Lane));
+    let names = Vec::from_iter(nodes.map(|node| node.name.clone()));
+    names.iter().for_each(|name| scenario.pause_node(name).unwrap());
+    names
+}
+
 /// One of the two clocks steps back by the length of a pause, so it appears to have continued.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs libfaketime"]
@@ -119,6 +148,7 @@ async fn two_wall_clocks_that_differ_order_nothing_until_a_third_decides() {
     let load = scenario.start_load().await;
     scenario.kill_node(WEST).unwrap();
     load.wait_for_acknowledgements(PROGRESS_COUNT).await;
+    let witnesses = pause_witnesses(&mut scenario);
     scenario.pause_node(EAST).unwrap();
     tokio::time::sleep(Duration::from_secs(4)).await;
     set_clock_offset(&scenario, EAST, -4);
@@ -131,6 +161,8 @@ async fn two_wall_clocks_that_differ_order_nothing_until_a_third_decides() {
     assert_eq!(waiting_load.get_acknowledged_count(), 0);
 
     scenario.restart_node(WEST).unwrap();
+    wait_for_cause(&scenario, EAST, WrongClock).await;
+    witnesses.iter().for_each(|name| scenario.resume_node(name).unwrap());
     for load in [load, waiting_load] {
         let calls = scenario.finish_load(load).await;
         assert_correct_times(&scenario, &calls).await;
@@ -169,6 +201,7 @@ async fn suspended_machine_of_a_leader_gives_no_early_commit_time() {
     let load = scenario.start_load().await;
     scenario.kill_node(WEST).unwrap();
     load.wait_for_acknowledgements(3 * PROGRESS_COUNT).await;
+    let witnesses = pause_witnesses(&mut scenario);
     for name in [EAST, CENTRAL] {
         scenario.pause_node(name).unwrap();
     }
@@ -180,6 +213,7 @@ async fn suspended_machine_of_a_leader_gives_no_early_commit_time() {
     scenario.resume_node(CENTRAL).unwrap();
     wait_for_cause(&scenario, EAST, UnconfirmedClock).await;
 
+    witnesses.iter().for_each(|name| scenario.resume_node(name).unwrap());
     scenario.restart_node(WEST).unwrap();
     for load in [load, later_load] {
         let calls = scenario.finish_load(load).await;

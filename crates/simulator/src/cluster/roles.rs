@@ -214,6 +214,13 @@ impl Cluster {
         if reads_inputs {
             mem::swap(&mut inputs, &mut process.mailboxes[role as usize].inputs);
         }
+        if self.topology.has_witnesses {
+            lanecast_protocol::answer_witness_probes(
+                &mut inputs,
+                || wall_time,
+                &mut effects.outbox,
+            );
+        }
         let result = match role {
             Role::Relay => {
                 let relay = process.relay.as_mut().expect("the node has the role");

@@ -43,9 +43,6 @@ fn check_resumption(cluster: &mut Cluster, random: &mut Random) -> Duration {
     let lanes = &cluster.get_config().lanes;
     let mut nodes: Vec<NodeId> = cluster.list_nodes();
     nodes.retain(|&node| lanes.iter().all(|lane| lane.members != [node]));
-    // A commit time needs the wall clocks of two lane nodes.
-    let lane_nodes = cluster.list_nodes_with_role(Role::Lane);
-    nodes.retain(|node| lane_nodes.len() > 2 || !lane_nodes.contains(node));
     if random.random() {
         let leaders = cluster.list_lanes().into_iter().filter_map(|lane| cluster.find_leader(lane));
         let leaders: Vec<NodeId> = leaders.filter(|leader| nodes.contains(leader)).collect();

@@ -28,6 +28,7 @@ pub fn draw_topology(random: &mut Random) -> Topology {
         replica_count: choose_item(random, &[2, 2, 2, 3]),
         gateway_count: choose_item(random, &[0, 0, 2]),
         aggregator_count: choose_item(random, &[0, 0, 2]),
+        has_witnesses: true,
         relay_count: 0,
         apply_only_replica_count: 0,
         shard_replica_count: 0,

@@ -1,5 +1,7 @@
 //! Commit times under wrong wall clocks. The oracle checks in every run that replicas, tails,
 //! lookups and the archive have the same ones, and that they are within the tolerance of the true time.
+//!
+//! Each scenario runs twice: with the lane nodes' clocks alone, and with witnesses.
 
 use std::time::Duration;
 
@@ -11,6 +13,7 @@ use lanecast_simulator::{
     WALL_CLOCK_ORIGIN,
 };
 
+use super::HAS_WITNESSES;
 use crate::support::*;
 
 const TEN_YEARS: Duration = Duration::from_hours(10 * 365 * 24);
@@ -20,6 +23,10 @@ const WRONG_ORIGINS: [Duration; 2] =
 const DELAY_MAX_MS: u64 = 500;
 /// A peer's reading is assumed to be from the middle of the round trip.
 const ERROR_MAX_MS: u64 = 50;
+
+fn start_cluster(topology: Topology, seed: u64) -> Cluster {
+    Cluster::start(Topology { has_witnesses: HAS_WITNESSES, ..topology }, seed)
+}
 
 fn read_true_unix_ms(cluster: &Cluster) -> u64 {
     (WALL_CLOCK_ORIGIN + cluster.get_time()).as_millis() as u64
@@ -49,11 +56,22 @@ fn find_degradation_cause(cluster: &Cluster, node: NodeId) -> Option<Degradation
 }
 
 /// Requires that the leader orders nothing under load for 4 s, closes rounds meanwhile, and reports its clock.
-/// After `repair`, delivery must resume within 2 s, with correct times.
+/// After `repair`, delivery must resume within 2 s, with correct times. With witnesses, nothing may wait.
 #[track_caller]
 fn assert_wait_until_repair(cluster: &mut Cluster, repair: impl FnOnce(&mut Cluster)) {
     let (count, round) = (cluster.get_order().len(), cluster.get_complete_round());
     cluster.start_load(Load { retry_ratio: 0.0, conflict_ratio: 0.0, ..Load::default() });
+    if HAS_WITNESSES {
+        // Until they expire, samples are late by a forward step of under 2 s.
+        assert_continuous_delivery(cluster, Duration::from_secs(2));
+        assert_correct_times(cluster);
+        assert_ne!(
+            find_degradation_cause(cluster, cluster.get_leader(LANE)),
+            Some(UnconfirmedClock)
+        );
+        repair(cluster);
+        return assert_correct_times(cluster);
+    }
     cluster.run_for(Duration::from_secs(4));
     assert_eq!(cluster.get_order().len(), count, "the order has advanced");
     assert!(cluster.get_complete_round().0 > round.0 + 400, "the leader closes no rounds");
@@ -67,7 +85,7 @@ fn assert_wait_until_repair(cluster: &mut Cluster, repair: impl FnOnce(&mut Clus
 }
 
 fn start_loaded_cluster(topology: Topology) -> Cluster {
-    let mut cluster = Cluster::start(topology, 1);
+    let mut cluster = start_cluster(topology, 1);
     cluster.start_load(Load::default());
     cluster.run_for(Duration::from_millis(200));
     cluster
@@ -185,7 +203,7 @@ fn pause_of_all_lane_nodes_makes_no_commit_time_early() {
         for follower_delay in [0, 100, delay_max_ms].map(Duration::from_millis) {
             println!("member_count={member_count} seed={seed} follower_delay={follower_delay:?}");
             let topology = separate_roles(Topology { member_count, ..Topology::default() });
-            let mut cluster = Cluster::start(topology, seed);
+            let mut cluster = start_cluster(topology, seed);
             measure_delivery(&mut cluster);
             cluster.run_for(Duration::from_millis(4000 + 5 * seed));
             let (nodes, call_count) = ([1, 2, 3].map(NodeId), cluster.iter_calls().count());
@@ -206,7 +224,7 @@ fn pause_of_all_lane_nodes_makes_no_commit_time_early() {
 
 #[test]
 fn reports_that_are_seconds_late_make_no_commit_time_early() {
-    let mut cluster = Cluster::start(separate_roles(Topology::default()), 1);
+    let mut cluster = start_cluster(separate_roles(Topology::default()), 1);
     cluster.start_load(Load {
         rate: 50.0,
         retry_ratio: 0.0,
@@ -243,7 +261,7 @@ fn step_of_both_clocks_of_a_leader_changes_no_commit_time() {
 /// Returns a cluster of one lane with one member, that member, and the two other lane nodes.
 fn start_sole_member() -> (Cluster, NodeId, Vec<NodeId>) {
     let topology = Topology { member_count: 1, ..build_single_lane_topology() };
-    let mut cluster = Cluster::start(separate_roles(topology), 1);
+    let mut cluster = start_cluster(separate_roles(topology), 1);
     cluster.run_for(Duration::from_secs(1));
     measure_delivery(&mut cluster);
     let (leader, mut others) = (cluster.get_leader(LANE), cluster.list_nodes_with_role(Role::Lane));
@@ -288,7 +306,7 @@ fn wrong_clock_of_a_sole_member_that_hears_no_lane_node_changes_no_commit_time()
 #[test]
 fn sole_member_that_starts_without_a_second_clock_admits_nothing() {
     let topology = Topology { member_count: 1, ..Topology::default() };
-    let mut cluster = Cluster::start(separate_roles(topology), 1);
+    let mut cluster = start_cluster(separate_roles(topology), 1);
     measure_delivery(&mut cluster);
     let (leader, call_count) = (cluster.get_leader(LANE), cluster.iter_calls().count());
     let filter = cluster.add_filter(|envelope| match envelope.message {
@@ -388,7 +406,7 @@ fn check_backward_step_during_pause(
     step_s: u64,
     paused_range: std::ops::Range<usize>,
 ) {
-    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
+    let mut cluster = start_cluster(separate_roles(build_single_lane_topology()), 1);
     let members = get_members(&cluster);
     cluster.crash_node(members[2]);
     cluster.run_for(Duration::from_secs(1));
@@ -440,7 +458,7 @@ fn backward_step_by_the_length_of_a_pause_makes_no_commit_time_early_in_any_resu
                     "stepped_index={stepped_index} first_index={first_index} interval={interval:?}"
                 );
                 let topology = Topology { lane_node_count, ..build_single_lane_topology() };
-                let mut cluster = Cluster::start(separate_roles(topology), 1);
+                let mut cluster = start_cluster(separate_roles(topology), 1);
                 let [first, second, third] = get_members(&cluster);
                 let mut nodes = [first, third, second][..running_count].to_vec();
                 let lane_nodes = cluster.list_nodes_with_role(Role::Lane).into_iter();
@@ -546,7 +564,7 @@ fn stop_of_both_clocks_of_the_only_other_machine_makes_no_commit_time_early() {
 }
 
 fn check_stopped_clocks_during_pause(topology: Topology) {
-    let mut cluster = Cluster::start(topology, 1);
+    let mut cluster = start_cluster(topology, 1);
     let [leader, peer, third] = get_members(&cluster);
     cluster.crash_node(third);
     cluster.run_for(Duration::from_secs(3));
@@ -574,7 +592,7 @@ fn pause_beside_a_slightly_slow_wall_clock_makes_no_commit_time_early() {
     for (error_ms, pause_ms) in [(500, 2300), (1500, 1300), (1500, 3000), (1900, 6000)] {
         for (slow_index, paused_index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
             println!("error_ms={error_ms} slow_index={slow_index} paused_index={paused_index}");
-            let mut cluster = Cluster::start(build_single_lane_topology(), 1);
+            let mut cluster = start_cluster(build_single_lane_topology(), 1);
             let members = get_members(&cluster);
             let origin = WALL_CLOCK_ORIGIN - Duration::from_millis(error_ms);
             cluster.set_wall_clock_origin(members[slow_index], origin);
@@ -591,7 +609,7 @@ fn pause_beside_a_slightly_slow_wall_clock_makes_no_commit_time_early() {
 /// Returns a cluster in which the sole member of its lane hears no other machine's clock, and that member.
 fn start_isolated_member() -> (Cluster, NodeId) {
     let mut cluster =
-        Cluster::start(Topology { member_count: 1, ..build_single_lane_topology() }, 1);
+        start_cluster(Topology { member_count: 1, ..build_single_lane_topology() }, 1);
     cluster.run_for(Duration::from_secs(1));
     let leader = cluster.get_leader(LANE);
     let others = cluster.list_nodes_with_role(Role::Lane).into_iter();
@@ -665,7 +683,7 @@ fn suspended_isolated_member_gives_no_early_commit_time() {
 
 #[test]
 fn restart_with_a_slightly_slow_wall_clock_makes_no_later_commit_time_early() {
-    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
+    let mut cluster = start_cluster(separate_roles(build_single_lane_topology()), 1);
     measure_delivery(&mut cluster);
     let leader = cluster.get_leader(LANE);
     let compute_origin = |error_ms| WALL_CLOCK_ORIGIN - Duration::from_millis(error_ms);
@@ -801,10 +819,11 @@ fn leader_without_a_commit_time_transfers_its_lane() {
     assert_eq!(cluster.get_leader(LANE), leader);
     cluster.set_wall_clock_origin(follower, WRONG_ORIGINS[0]);
     println!("time={:?}", assert_continuous_delivery(&mut cluster, Duration::from_secs(4)));
-    assert_eq!(find_degradation_cause(&cluster, leader), Some(UnconfirmedClock));
+    let expected_cause = (!HAS_WITNESSES).then_some(UnconfirmedClock);
+    assert_eq!(find_degradation_cause(&cluster, leader), expected_cause);
     for _ in 0..2 {
         assert_correct_times(&mut cluster);
-        assert_eq!(cluster.get_leader(LANE), follower);
+        assert_eq!(cluster.get_leader(LANE), if HAS_WITNESSES { leader } else { follower });
     }
 }
 
@@ -851,7 +870,7 @@ fn stop_of_both_clocks_of_a_leader_makes_no_commit_time_early() {
 #[test]
 fn report_without_a_sample_reveals_a_stop_of_both_clocks() {
     let topology = Topology { member_count: 1, lane_node_count: 2, ..build_single_lane_topology() };
-    let mut cluster = Cluster::start(topology, 1);
+    let mut cluster = start_cluster(topology, 1);
     cluster.run_for(Duration::from_secs(1));
     let leader = cluster.get_leader(LANE);
     let options = ClientOptions::default();
@@ -876,7 +895,7 @@ fn report_without_a_sample_reveals_a_stop_of_both_clocks() {
     cluster.resume_node(leader);
     let call = cluster.submit_transfer(client, LANE);
     cluster.run_for(Duration::from_secs(3));
-    assert_eq!(cluster.find_position(call), None);
+    assert_eq!(cluster.find_position(call).is_some(), HAS_WITNESSES);
     cluster.remove_filter(filter);
     cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN);
     cluster.wait_until_delivered(call, DELIVERY_TIME_MAX);
@@ -898,7 +917,10 @@ fn healthy_cluster_sends_no_wall_clock_probe() {
     let mut cluster = start_loaded_cluster(Topology { lane_node_count: 9, ..Topology::default() });
     cluster.run_for(Duration::from_secs(1));
     cluster.add_filter(|envelope| {
-        assert!(!matches!(envelope.message, NodeMessage::Lane(LaneMessage::WallClockProbe(_))));
+        assert!(!matches!(
+            envelope.message,
+            NodeMessage::Lane(LaneMessage::WallClockProbe(_)) | NodeMessage::WitnessProbe(_)
+        ));
         Delivery::Deliver
     });
     assert_correct_times(&mut cluster);
@@ -957,7 +979,7 @@ fn suspend_machine(cluster: &mut Cluster, nodes: &[NodeId], duration: Duration) 
 /// Returns a cluster of one lane, its leader, and a client of the gateway in the leader's process.
 fn start_with_colocated_gateway(member_count: usize) -> (Cluster, NodeId, ClientHandle) {
     let topology = Topology { member_count, ..build_single_lane_topology() };
-    let mut cluster = Cluster::start(topology, 1);
+    let mut cluster = start_cluster(topology, 1);
     let (leader, options) = (cluster.get_leader(LANE), ClientOptions::default());
     let client =
         cluster.add_client(ClientSetup { client_id: ClientId(1), gateway: Some(leader), options });
@@ -1082,7 +1104,7 @@ fn gateway_that_sends_throughout_a_stop_of_both_clocks_reveals_it() {
     cluster.run_for(Duration::from_millis(100));
     let count = cluster.get_order().len();
     cluster.run_for(Duration::from_secs(2));
-    assert_eq!(cluster.get_order().len(), count, "the order has advanced");
+    assert_eq!(cluster.get_order().len() > count, HAS_WITNESSES);
 }
 
 #[test]
@@ -1137,7 +1159,7 @@ fn lane_node_on_the_suspended_machine_confirms_no_time() {
     suspend_machine(&mut cluster, &[leader, peers[0]], Duration::from_secs(4));
     let call = cluster.submit_transfer(client, LANE);
     cluster.run_for(Duration::from_secs(4));
-    assert_eq!(cluster.find_position(call), None);
+    assert_eq!(cluster.find_position(call).is_some(), HAS_WITNESSES);
     for node in [leader, peers[0]] {
         cluster.set_wall_clock_origin(node, WALL_CLOCK_ORIGIN);
     }

@@ -7,6 +7,7 @@ mod admission;
 mod aggregators;
 mod apply_only;
 mod archive;
+mod clock_witnesses;
 mod clocks;
 mod commit_times;
 mod compression;
@@ -52,3 +53,13 @@ mod starved_members;
 mod support;
 mod unreachable_leader;
 mod varying_delay;
+
+/// Whether witnesses answer in the module `commit_times` beside this constant.
+const HAS_WITNESSES: bool = false;
+
+#[path = "."]
+#[expect(clippy::duplicate_mod, reason = "the scenarios run with and without witnesses")]
+mod with_witnesses {
+    const HAS_WITNESSES: bool = true;
+    mod commit_times;
+}

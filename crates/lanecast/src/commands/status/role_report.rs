@@ -164,7 +164,9 @@ pub fn describe_role(report: &RoleReport) -> String {
                 let (duration_s, hold_off_s) =
                     (duration_ms / 1000, remaining_hold_off_ms.div_ceil(1000));
                 let detail = match cause {
-                    DegradationCause::UnconfirmedClock => "refuses new transactions".to_owned(),
+                    DegradationCause::UnconfirmedClock => {
+                        "refuses new transactions, or those without a client's clock".to_owned()
+                    }
                     DegradationCause::WrongClock => "uses the time of its peers".to_owned(),
                     DegradationCause::Cpu if remaining_hold_off_ms == 0 => {
                         "stutters, and keeps its lanes".to_owned()
