@@ -122,6 +122,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Transport: the TLS stack and the I/O model](transport.md)
 - [Separate wire versions for clients and nodes](wire-versions.md)
 - [Changing clients, certificates and nodes while the cluster runs](access.md)
+- [Revocations that hold once the command succeeds](enforcing-revocations.md)
 - [Monitoring, planned restarts and backups](monitoring.md)
 - [`node wait` and `status` reported success falsely](false-success.md)
 - [Outages from outside the protocol](outages-outside-the-protocol.md)
@@ -206,7 +207,6 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [A second disk fault during a catch-up stops a lane](bug-second-disk-fault-stops-lane.md)
 - [`peak.toml` stalls for seconds without a fault](bug-stalls-at-peak-load.md)
 - [Two starved members of one lane limit the cluster](bug-two-starved-members.md)
-- [A node that had missed a resumption by 0.2.0 never adopted a later file](bug-upgrade-keeps-ended-suspension.md)
 - [A varying delay stops a follower's replication](bug-varying-delay-starves-follower.md)
 - [A varying delay shrinks the lanes' credit below a light load](bug-varying-delay-throttles-lanes.md)
 

@@ -5,7 +5,7 @@
 ## Problem
 
 Each change of the cluster file is copied to every node by hand. Nodes poll the file, exchange parts of it in their hellos (`PeerChanges`), and guess which copy is newer.
-A gateway with an old file can get a revoked bank's payment ordered.
+Revocations of clients [no longer depend on that](enforcing-revocations.md).
 
 ## The record
 

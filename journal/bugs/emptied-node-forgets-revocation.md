@@ -9,9 +9,8 @@
   their moves. A link that brings news is dialed again, which drops its queue. Banks and auditors get `Busy` until the node knows its generation, so until a peer that runs has answered.
 - **Rejected.** A key of its own for resumptions: the clients of 0.2.0 refuse unknown keys, so the records are among the revoked serial numbers, in a range that no certificate has.
   Exchanging changes at all times, or whole files: a stolen key could then raise the revision on every node, and keep its own revocation out.
-- **Limits.** A peer with a stolen key that is not yet revoked can make a starting node refuse certificates; it could already isolate that node. In a restored cluster a node knows
-  its generation from its file, so an emptied one accepts a revoked client's session until its first link, but has no state to serve it and no link to forward on. The same holds for the
-  operator's certificates in any cluster: refusing them too made `lane recover` wait for the gateways of emptied nodes without end.
+- **Limits.** A peer with a stolen key that is not yet revoked can make a starting node refuse certificates; it could already isolate that node. The operator's sessions and restored clusters were
+  [fixed later](old-file-serves-revoked-bank.md).
 - **Test.** `emptied_node_with_an_older_file_never_accepts_a_revoked_or_suspended_client` among the cluster tests; `link_access` and
   `a_higher_revision_undoes_no_suspension_no_revocation_and_no_move` in `transport`; `merge_of_any_two_revisions_is_the_later_one` in `protocol`.
 - **Cost.** A link's hello has one more field, and there is one more reply. A node with an outdated file waits up to 200 ms longer for its links. A suspension cannot be ended by hand.

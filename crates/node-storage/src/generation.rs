@@ -32,7 +32,7 @@ impl NodeGeneration {
         let restored = config.get_restored_generation_id().map(|id| Generation::Restored { id });
         let Some(NodeData { generation_file, lane_recovery, has_replica_files, new_nonce }) = data
         else {
-            let state = restored.map_or(GenerationState::Unknown, GenerationState::Known);
+            let state = GenerationState::Unknown;
             return Ok(NodeGeneration { state, file: None, initial_member_flag: None });
         };
         let stored = generation_file.load_generation()?;
@@ -53,10 +53,15 @@ impl NodeGeneration {
             check_stored_generation(config, &generation, restored)?;
             node.set_generation(generation);
         } else if let Some(generation) = restored {
-            if stored != StoredGeneration::Damaged && (has_run || has_replica_files) {
-                return Err(StorageError::UnrestoredData);
+            // Marks a directory that was empty under this restore. It lacks the revocations, so it takes the
+            // generation from a peer, with which they come.
+            let marker = GenerationRecord { nonce: generation.compute_id(), generation: None };
+            match stored {
+                StoredGeneration::Damaged => node.adopt_generation(&generation)?,
+                _ if record.nonce == marker.nonce => {}
+                _ if has_run || has_replica_files => return Err(StorageError::UnrestoredData),
+                _ => generation_file.store_generation(&marker)?,
             }
-            node.adopt_generation(&generation)?;
         } else if stored == StoredGeneration::Damaged {
             tracing::warn!("the generation file is damaged; asking the other nodes");
         } else if has_run {

@@ -72,6 +72,22 @@ impl AccessConfig {
         self.revoked_certificates.contains(&serial)
     }
 
+    /// Suspends `client_id`. A first record precedes that, so that no table from before passes for a resumption
+    /// by version 0.2.0.
+    pub fn suspend_client(&mut self, client_id: ClientId) {
+        if self.count_resumptions(client_id) == 0 {
+            self.resume_client(client_id);
+        }
+        self.suspended_clients.insert(client_id);
+    }
+
+    /// Removes the suspensions that version 0.2.0 may have ended, which left no record.
+    pub fn remove_unrecorded_suspensions(&mut self) {
+        let mut suspended_clients = std::mem::take(&mut self.suspended_clients);
+        suspended_clients.retain(|&client_id| self.count_resumptions(client_id) > 0);
+        self.suspended_clients = suspended_clients;
+    }
+
     /// Ends the suspension of `client_id`, and records that, so that no older table passes for this one.
     /// A client's first record needs no suspension, because version 0.2.0 ended them without a record.
     pub fn resume_client(&mut self, client_id: ClientId) {

@@ -68,7 +68,7 @@ impl ClusterConfig {
         self.lanes.iter().flat_map(|lane| lane.list_initial_members()).collect()
     }
 
-    /// Returns the generation of a process whose cluster file lists no restore of a backup.
+    /// Returns the generation of a process that has none yet.
     ///
     /// `states` has the answers of other nodes, and the process's own state. A generation that exists
     /// takes precedence, so none is derived until `has_asked_all`: until a request to each node has been
@@ -82,6 +82,10 @@ impl ClusterConfig {
             GenerationState::Known(generation) => Some(generation),
             _ => None,
         });
+        if let Some(id) = self.get_restored_generation_id() {
+            // The file names it, but only a peer has the revocations that the file may lack.
+            return known_generations.find(|&known| *known == Generation::Restored { id }).cloned();
+        }
         if let Some(generation) = known_generations.next() {
             // Only a cluster file that lists a restore has its epoch.
             return matches!(generation, Generation::Initial { .. }).then(|| generation.clone());

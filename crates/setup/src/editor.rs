@@ -37,6 +37,11 @@ impl ClusterEditor {
         &self.directory
     }
 
+    /// Ends the edit, and returns `config`.
+    pub fn into_config(self) -> ClusterConfig {
+        self.config
+    }
+
     /// Returns the next revision, or the reason why running nodes would refuse it.
     pub fn validate_change(&self) -> Result<ClusterConfig, SetupError> {
         let revision = self.committed.revision.saturating_add(1);

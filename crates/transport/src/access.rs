@@ -129,16 +129,21 @@ impl PeerClaim {
                     presented: None,
                 }
             }
-            (Source::Client | Source::Pipeline | Source::Probe, None) => {
+            (Source::Client | Source::Pipeline | Source::Probe | Source::AccessUpdate, None) => {
                 let cause = format!("the node certificate {identity} cannot open a client session");
                 return Err(AccessError::Rejected(cause));
             }
-            (Source::Probe, Some(client)) if client.client_id != ClientId::OPERATOR => {
-                return Err(AccessError::Rejected("only the operator may probe a node".to_owned()));
+            (Source::Probe | Source::AccessUpdate, Some(client))
+                if client.client_id != ClientId::OPERATOR =>
+            {
+                return Err(AccessError::Rejected(
+                    "only the operator may probe a node or update its access".to_owned(),
+                ));
             }
-            (Source::Client | Source::Pipeline | Source::Probe, Some(client)) => {
-                ClientCertificate { identity: client.clone(), serial: *serial, presented: None }
-            }
+            (
+                Source::Client | Source::Pipeline | Source::Probe | Source::AccessUpdate,
+                Some(client),
+            ) => ClientCertificate { identity: client.clone(), serial: *serial, presented: None },
         };
         client.check_access(&config.access)?;
         Ok(Peer::Client(client.identity))

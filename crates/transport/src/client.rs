@@ -7,14 +7,15 @@ use std::net::Shutdown;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanecast_protocol::{
-    ClientIdentity, ClusterConfig, ClusterVersionStatus, Endpoint, Epoch, Message, NodeConfig,
-    Request, Response, decode_message,
+    AccessConfig, ClientIdentity, ClusterConfig, ClusterVersionStatus, Endpoint, Epoch, Message,
+    NodeConfig, Request, Response, decode_message,
 };
 use socket2::SockRef;
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::access_update::AccessUpdate;
 use crate::cluster_files::ClientKey;
-use crate::dialer::{DialedConnection, Dialer, HANDSHAKE_TIMEOUT};
+use crate::dialer::{DialedConnection, Dialer, HANDSHAKE_TIMEOUT, read_reply};
 use crate::hello::{HelloReply, Source};
 use crate::revocations::{CertificateWatch, Revocations};
 use crate::wire::{Connection, FrameQueue, raise_open_file_limit};
@@ -127,6 +128,29 @@ impl Connector {
             }
             reply => Err(ConnectError::Rejected(format!("expected a report, found {reply:?}"))),
         }
+    }
+
+    /// Adds `access` to the table of `node`, and returns the node's state afterwards. Requires the operator's own
+    /// credentials, and a node that supports cluster version 4.
+    pub async fn update_access(
+        &self,
+        node: &NodeConfig,
+        access: &AccessConfig,
+    ) -> Result<ClusterFileState, ConnectError> {
+        let endpoint = Endpoint { node: node.id, role: node.roles[0] };
+        let mut connection = self.dial_endpoint(endpoint, Source::AccessUpdate).await?.connection;
+        let exchange_frames = async {
+            let mut queue = FrameQueue::default();
+            queue.push_message(AccessUpdate(access.clone()));
+            connection.flush_queue(&mut queue).await?;
+            match read_reply(&mut connection).await? {
+                HelloReply::Report { cluster_file, .. } => Ok(cluster_file),
+                HelloReply::Rejected(cause) => Err(ConnectError::Rejected(cause)),
+                reply => Err(ConnectError::Rejected(format!("expected a report, found {reply:?}"))),
+            }
+        };
+        (tokio::time::timeout(HANDSHAKE_TIMEOUT, exchange_frames).await)
+            .map_err(|_| ConnectError::Timeout(HANDSHAKE_TIMEOUT))?
     }
 
     async fn dial_endpoint(

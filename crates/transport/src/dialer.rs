@@ -68,7 +68,9 @@ impl Dialer<'_> {
             .ok_or(ConnectError::UnknownEndpoint(target))?;
         let hello = Hello {
             versions: match source {
-                Source::Client | Source::Pipeline | Source::Probe => VersionOffer::CLIENT,
+                Source::Client | Source::Pipeline | Source::Probe | Source::AccessUpdate => {
+                    VersionOffer::CLIENT
+                }
                 Source::Node(..)
                 | Source::Delegate { .. }
                 | Source::Discovery(_)
@@ -255,7 +257,7 @@ impl Dialer<'_> {
     }
 }
 
-async fn read_reply(connection: &mut Connection) -> Result<HelloReply, ReadError> {
+pub(crate) async fn read_reply(connection: &mut Connection) -> Result<HelloReply, ReadError> {
     let frame = poll_fn(|context| connection.poll_frame(context)).await?;
     Ok(decode_message(&frame.ok_or(ReadError::Truncated)?)?)
 }

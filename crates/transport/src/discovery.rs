@@ -174,6 +174,7 @@ async fn ask_target(
     let answer = match fetch_state(&view, endpoint).await {
         Ok((state, _, changes)) => {
             view.adopt_peer_changes(changes).await;
+            view.change_exchange.lock_state().has_peer_answer |= state != GenerationState::Unknown;
             Ok(state)
         }
         Err(error) => Err(error),

@@ -49,6 +49,15 @@ pub(crate) enum Source {
     Pipeline,
     /// A node with the role `replica`, which submits timer transactions as the operator, and nothing else.
     Timer,
+    /// The operator, which sends one [`crate::access_update::AccessUpdate`] and opens no session. From wire version 4 on.
+    AccessUpdate,
+}
+
+impl Source {
+    /// Returns whether the dialer addresses the node's process, and none of its roles.
+    pub fn is_for_process(&self) -> bool {
+        matches!(self, Source::Probe | Source::AccessUpdate)
+    }
 }
 
 /// The encoding of its refusals is the same in every version.
@@ -127,7 +136,7 @@ pub(crate) fn verify_hello(
         }
         _ => {}
     }
-    if hello.source != Source::Probe && !node.roles.contains(&hello.target_role) {
+    if !hello.source.is_for_process() && !node.roles.contains(&hello.target_role) {
         return Err(format!("{name} does not have target_role={}", hello.target_role));
     }
     if let Some(id) = hello.generation_id.filter(|_| !matches!(hello.source, Source::Node(..)))

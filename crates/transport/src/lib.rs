@@ -4,6 +4,7 @@
 //! [`Bus`]. A client dials with a [`Connector`]. `docs/wire-protocol.md` specifies the bytes.
 
 mod access;
+mod access_update;
 mod address_hints;
 mod admission;
 mod bus;

@@ -3,18 +3,20 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use lanecast_protocol::limits::{FRAME_BYTES_MAX, REQUEST_FRAME_BYTES_MAX};
-use lanecast_protocol::{Channel, ClientId, ClusterConfig, Epoch, GenerationState, NodeId, Role};
+use lanecast_protocol::{
+    Channel, ClientId, ClusterConfig, Epoch, GenerationState, NodeConfig, NodeId, Role,
+};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::access::{Peer, PeerClaim};
+use crate::access_update::receive_access_update;
 use crate::admission::{ConnectionLimits, Handshakes, Permit};
 use crate::bus::{AcceptedConnection, BusEvent, BusMonitor, RoleProbe};
 use crate::dialer::HANDSHAKE_TIMEOUT;
@@ -32,6 +34,8 @@ use crate::{BusHandle, ConnectError, NodeCredentials, NodeView, NodeWatch, ReadE
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// Keepalive does not probe while data is unsent or unacknowledged. This is as long as it takes.
 const SEND_TIMEOUT: Duration = Duration::from_secs(25);
+/// It bounds the memory of the concurrent handshakes. A hello has under 200 bytes.
+const HELLO_BYTES_MAX: usize = 4 << 10;
 /// Unauthenticated peers can cause failures at any rate, so the log has at most one per interval.
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -234,7 +238,7 @@ impl Acceptor {
 
     async fn admit_peer(&self, connection: &mut Connection) -> Result<Admission, ConnectError> {
         let certificate = connection.complete_handshake().await?;
-        let frame = match poll_fn(|context| connection.poll_frame(context)).await {
+        let frame = match connection.read_small_frame(HELLO_BYTES_MAX).await {
             Err(error @ ReadError::FrameTooLarge { .. }) => {
                 return Err(ConnectError::Rejected(error.to_string()));
             }
@@ -257,8 +261,15 @@ impl Acceptor {
             connection.flush_queue(&mut queue).await?;
         }
         let mut claim = Box::new(PeerClaim::new(certificate, hello.source));
-        if claim.source == Source::Probe {
+        if claim.source.is_for_process() {
             claim.authorize_peer(config)?;
+            if claim.source == Source::AccessUpdate {
+                // Until then the node may not know that this certificate is revoked.
+                if !matches!(*generation.borrow(), GenerationState::Known(_)) {
+                    return Err(build_unjoined_error(node));
+                }
+                receive_access_update(connection, &self.publisher).await?;
+            }
             let cluster_file = self.publisher.lock_file_state().clone();
             let authorities = credentials.files.list_authorities();
             return Ok(Admission::Probe(HelloReply::Report { cluster_file, authorities }));
@@ -272,16 +283,22 @@ impl Acceptor {
                 HelloReply::Generation(state, view.get_key_check(), PeerChanges::new(&view.config));
             return Ok(Admission::Probe(reply));
         }
-        // The peer that tells the generation also tells the revocations that the cluster file lacks.
-        // The operator's commands must still reach the node. Until then it can forward nothing.
-        if let Peer::Client(client) = &peer
-            && !matches!(*generation.borrow(), GenerationState::Known(_))
-            && client.client_id != ClientId::OPERATOR
-        {
-            return Err(ConnectError::Busy(format!(
-                "{} has not joined its cluster yet",
-                node.name
-            )));
+        if let Peer::Client(client) = &peer {
+            // The peer that tells the generation also tells the revocations that the cluster file lacks.
+            // The operator's commands must also reach a cluster that has no generation.
+            let is_operator = client.client_id == ClientId::OPERATOR;
+            let has_access_table = match *generation.borrow() {
+                GenerationState::Known(_) => true,
+                GenerationState::Unknown => {
+                    is_operator && view.change_exchange.lock_state().has_peer_answer
+                }
+                _ => is_operator,
+            };
+            if !has_access_table {
+                return Err(build_unjoined_error(node));
+            }
+            // A view that is read afterwards has what the node has learned from that peer.
+            self.publisher.get_view().authorize_peer(&claim)?;
         }
         // Lane nodes copy hashed IDs from each other, and count on each other's indexes when they trim.
         if let Source::Node(_, _, Some(key_check), _) = claim.source
@@ -322,6 +339,10 @@ impl Acceptor {
         connection.flush_queue(&mut queue).await?;
         Ok(Admission::Connection { role: hello.target_role, claim, peer, permit, wire_version })
     }
+}
+
+fn build_unjoined_error(node: &NodeConfig) -> ConnectError {
+    ConnectError::Busy(format!("{} has not joined its cluster yet", node.name))
 }
 
 pub(crate) fn build_refusal(error: &ConnectError) -> Option<HelloReply> {

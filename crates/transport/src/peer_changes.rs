@@ -2,7 +2,7 @@
 //! that an empty or old data directory and an old file undo none. Their addresses become hints.
 //!
 //! A process takes these from the answers to its discovery, and from its first link to each peer. It
-//! takes nothing later and no other key, so a stolen key cannot change the nodes that already run.
+//! takes nothing later and no other key, so a stolen key of a node cannot change the nodes that already run.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -16,7 +16,7 @@ use crate::NodeView;
 use crate::address_hints::AddressHints;
 
 /// The parts of a peer's cluster file that an older file must not undo.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PeerChanges {
     revision: u64,
     epoch: u64,
@@ -97,6 +97,8 @@ pub(crate) struct ChangeExchange(Mutex<ExchangeState>);
 pub(crate) struct ExchangeState {
     /// Whether the process has started with an empty data directory.
     pub is_emptied: bool,
+    /// Whether a peer that was not started empty has answered the discovery, and its changes are adopted.
+    pub has_peer_answer: bool,
     /// Whether the process has adopted a cluster file after the one that it has started with.
     pub has_reloaded: bool,
     /// They are not used after a reload.
@@ -133,8 +135,7 @@ impl NodeView {
             changes.addresses.clear();
         }
         if is_peer_older {
-            // Version 0.2.0 recorded no resumption, so one of these may have ended.
-            changes.access.suspended_clients.clear();
+            changes.access.remove_unrecorded_suspensions();
         }
         if changes.revision > self.config.revision {
             let hints = &mut self.change_exchange.lock_state().address_hints;
@@ -144,6 +145,15 @@ impl NodeView {
                 }
             }
         }
+        self.adopt_changes(changes).await
+    }
+
+    /// Waits until the node runs with the entries of the operator's `access`.
+    pub(crate) async fn adopt_access(&self, access: AccessConfig) {
+        self.adopt_changes(PeerChanges { access, ..PeerChanges::default() }).await;
+    }
+
+    async fn adopt_changes(&self, changes: PeerChanges) -> bool {
         if changes.complete_config(&self.config) == *self.config {
             return false;
         }

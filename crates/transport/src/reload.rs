@@ -253,7 +253,7 @@ impl ConfigAdopter {
         Ok(true)
     }
 
-    /// Adds the changes that dials have received to the view and to the stored file.
+    /// Adds the changes that dials and access updates have received to the view and to the stored file.
     fn adopt_peer_changes(&mut self) {
         let current = self.publisher.get_view();
         // The dials continue once these are dropped.
@@ -266,7 +266,9 @@ impl ConfigAdopter {
         if pending.is_empty() || config == current.config {
             return;
         }
-        tracing::warn!("the cluster file is outdated; adopting changes from other nodes");
+        tracing::warn!(
+            "the cluster file is outdated; adopting changes from other nodes or the operator"
+        );
         let view = current.build_successor(config, current.credentials.clone());
         self.publisher.publish_view(view.expect("the node and its credentials are unchanged"));
         let restart_keys = self.publisher.lock_file_state().restart_keys.clone();

@@ -51,6 +51,7 @@ mod replica_history;
 mod restart;
 mod restore_guards;
 mod restore_mistakes;
+mod revocations;
 mod rolling_upgrade;
 mod shared_frames;
 mod short_stops;

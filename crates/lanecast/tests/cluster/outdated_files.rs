@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use lanecast_protocol::{ClusterConfig, Endpoint, Role};
+use lanecast_protocol::{ClientId, ClusterConfig, Endpoint, Role};
 use lanecast_setup::{Authority, Holder};
 use lanecast_transport::{ConnectError, Connector};
 
@@ -54,7 +54,7 @@ async fn an_older_file_undoes_no_revocation_and_no_suspension() {
 
     // A node that would forget a revision at its next start is not up to date.
     fs::create_dir(data_path.join("adopted-cluster.tmp")).unwrap();
-    cluster.run_operation("client suspend bank-3").await;
+    run_command(&mut cluster.build_command("client suspend bank-3 --timeout 1"), 1).await;
     wait_until("the failed write is reported", async || {
         let (_, message) =
             run_command(&mut cluster.build_command("node wait --timeout 1"), 1).await;
@@ -140,43 +140,77 @@ async fn expired_certificate_of_the_operator_does_not_skip_the_check_of_the_dire
     cluster.assert_refused_operation(arguments, "this directory is outdated").await;
 }
 
-/// Suspends banks 1 and 2, and resumes them as version 0.2.0 does.
-async fn start_cluster_with_unrecorded_resumptions() -> TestCluster {
-    let cluster = TestCluster::start().await;
-    cluster.run_operation("client suspend bank-1").await;
-    cluster.run_operation("client suspend bank-2").await;
-    cluster.run_operation("node wait").await;
+/// Suspends banks 1 and 2 and resumes them, both as version 0.2.0 does. Only `suspending_names` run meanwhile, so
+/// the others start with the last file, as if they had adopted it under that version.
+async fn start_cluster_with_unrecorded_resumptions(suspending_names: &[&str]) -> TestCluster {
+    let mut cluster = TestCluster::start().await;
     let path = cluster.get_directory().get_config_path();
     let mut config = ClusterConfig::from_toml(&fs::read_to_string(&path).unwrap()).unwrap();
+    let mut names = Vec::from_iter(config.nodes.iter().map(|node| node.name.clone()));
+    names.retain(|name| !suspending_names.contains(&name.as_str()));
+    cluster.kill_nodes(&names).unwrap();
+    config.access.suspended_clients.extend([1, 2].map(ClientId));
+    config.revision += 1;
+    replace_file(&path, config.to_toml().as_bytes());
+    for name in suspending_names {
+        let path = cluster.get_directory().get_node_data_path(name).join("adopted-cluster.toml");
+        wait_until("the file is stored", async || path.exists()).await;
+    }
     config.access.suspended_clients.clear();
     config.revision += 1;
     replace_file(&path, config.to_toml().as_bytes());
+    names.iter().for_each(|name| cluster.restart_node(name).unwrap());
+    cluster.wait_until_ready().await.unwrap();
     cluster
 }
 
-/// An open bug: see `journal/bug-upgrade-keeps-ended-suspension.md`.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "repeat `lanecast client resume`")]
-async fn resumption_without_a_record_blocks_no_later_change() {
-    let cluster = start_cluster_with_unrecorded_resumptions().await;
-    cluster.run_operation("certificate revoke --client bank-3").await;
+const NODE_NAMES: [&str; 6] = [
+    "lane-east-1",
+    "lane-central-1",
+    "lane-west-1",
+    "replica-east-1",
+    "replica-central-1",
+    "replica-west-1",
+];
+
+async fn is_suspended_on_first_node(cluster: &TestCluster, bank: u32) -> bool {
+    let endpoint = Endpoint { node: cluster.get_node_id(NODE_NAMES[0]), role: Role::Gateway };
+    let connector = Connector::new(cluster.get_config().clone(), &cluster.load_credentials(bank));
+    match connector.unwrap().connect(endpoint).await {
+        Err(ConnectError::Suspended(_)) => true,
+        result => result.map(|_| false).unwrap(),
+    }
 }
 
+/// Most nodes decide. If all have the suspension, the file may be an old copy with a raised revision.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resumption_without_a_record_blocks_no_later_change() {
+    for (suspending_count, expected) in [(1, false), (6, true)] {
+        let cluster =
+            start_cluster_with_unrecorded_resumptions(&NODE_NAMES[..suspending_count]).await;
+        assert!(is_suspended_on_first_node(&cluster, 1).await);
+        cluster.run_operation("certificate revoke --client bank-3").await;
+        cluster.run_operation("node wait").await;
+        for bank in [1, 2] {
+            assert_eq!(is_suspended_on_first_node(&cluster, bank).await, expected);
+        }
+    }
+}
+
+/// Neither state has most of the nodes.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn repeated_resume_ends_a_suspension_that_was_removed_without_a_record() {
-    let cluster = start_cluster_with_unrecorded_resumptions().await;
+    let cluster = start_cluster_with_unrecorded_resumptions(&NODE_NAMES[..3]).await;
     for arguments in ["certificate revoke --client bank-3", "client suspend bank-3"] {
         cluster.assert_refused_operation(arguments, "repeat `lanecast client resume`").await;
     }
-    let endpoint = Endpoint { node: cluster.get_node_id("lane-east-1"), role: Role::Gateway };
-    let [first, second] = [1, 2].map(|bank| {
-        Connector::new(cluster.get_config().clone(), &cluster.load_credentials(bank)).unwrap()
-    });
     cluster.run_operation("client resume bank-1").await;
     run_command(&mut cluster.build_command("node wait --timeout 1"), 1).await;
-    assert!(matches!(second.connect(endpoint).await, Err(ConnectError::Suspended(_))));
+    assert!(is_suspended_on_first_node(&cluster, 2).await);
     cluster.run_operation("client resume bank-2").await;
     cluster.run_operation("certificate revoke --client bank-3").await;
     cluster.run_operation("node wait").await;
-    assert!(first.connect(endpoint).await.is_ok() && second.connect(endpoint).await.is_ok());
+    for bank in [1, 2] {
+        assert!(!is_suspended_on_first_node(&cluster, bank).await);
+    }
 }

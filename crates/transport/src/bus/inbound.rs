@@ -18,6 +18,7 @@ use tokio::time::{Sleep, sleep};
 
 use super::AcceptedConnection;
 use super::class_poller::ClassPoller;
+use super::input_budget::InputShare;
 use super::ready_list::ReadyList;
 use super::request_limiter::RequestLimiter;
 use super::response_budget::{ResponseBudget, SessionShare};
@@ -50,6 +51,8 @@ pub(super) struct InboundConnection {
     /// The certificate that this node presented.
     pub local_serial: CertificateSerial,
     pub shared: Arc<SharedConnection>,
+    /// Of a client's session.
+    pub input_share: Option<InputShare>,
     /// Appends this connection to the ready list.
     waker: Waker,
     /// The socket is not read until this expires.
@@ -102,11 +105,25 @@ impl InboundConnection {
             claim,
             local_serial,
             shared,
+            input_share: None,
             waker,
             read_pause: None,
             upload_receipts: UploadReceipts::default(),
             _close_sender: close_sender,
         })
+    }
+
+    /// Counts the session's input from now on, with what has arrived behind its hello.
+    pub fn start_input_share(&mut self, share: InputShare) {
+        self.input_share = Some(share);
+        self.update_input_share(&self.shared.clone().lock_state());
+    }
+
+    fn update_input_share(&mut self, state: &State) {
+        if let Some((share, connection)) = self.input_share.as_mut().zip(state.connection.as_ref())
+        {
+            share.set_buffered_bytes(connection.count_buffered_input_bytes());
+        }
     }
 
     /// Returns whether the peer is of release 0.3.0 or earlier.
@@ -205,6 +222,7 @@ impl InboundConnection {
             Some(connection) => self.read_frames(connection, limiter, inputs),
             None => Ok(ReadOutcome::Closed),
         };
+        self.update_input_share(&state);
         state.received_message_count += (inputs.len() - initial_count) as u64;
         if inputs.len() > initial_count {
             self.upload_receipts.record_complete_frame();

@@ -6,6 +6,7 @@
 
 mod class_poller;
 mod inbound;
+mod input_budget;
 mod link;
 mod monitor;
 mod ready_list;
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use lanecast_protocol::{
     CertificateSerial, Channel, Endpoint, ErrorKind, Input, Outbox, Response, Role, SessionId,
     TrafficClass,
@@ -29,6 +30,7 @@ use tokio::sync::mpsc;
 
 use self::class_poller::ClassPoller;
 use self::inbound::{InboundConnection, ReadOutcome};
+use self::input_budget::InputBudget;
 use self::link::Link;
 pub use self::monitor::RoleProbe;
 pub(crate) use self::monitor::{BusMonitor, RECEIVED_BYTES, SENT_BYTES};
@@ -95,6 +97,7 @@ pub struct Bus {
     ready_list: Arc<ReadyList>,
     class_poller: ClassPoller,
     request_limiter: RequestLimiter,
+    input_budget: InputBudget,
     response_budget: ResponseBudget,
     /// Sessions whose `SessionClosed` has not been delivered yet.
     closed_sessions: Vec<SessionId>,
@@ -109,6 +112,7 @@ impl Bus {
     pub fn start(handle: BusHandle) -> Bus {
         Bus {
             request_limiter: RequestLimiter::new(handle.role),
+            input_budget: InputBudget::default(),
             response_budget: ResponseBudget::default(),
             handle,
             links: HashMap::new(),
@@ -276,24 +280,40 @@ impl Bus {
     /// Gives each ready connection one turn. Returns `Ready` if input was appended or is left.
     fn poll_pass(&mut self, context: &mut Context<'_>, inputs: &mut Vec<Input>) -> Poll<()> {
         let initial_count = inputs.len();
-        while let Poll::Ready(Some(event)) = self.handle.events.poll_recv(context) {
-            match event {
-                BusEvent::Accepted(accepted) => self.start_inbound(*accepted, inputs),
-                BusEvent::ViewChanged(view) => self.change_view(view, inputs),
-            }
-        }
+        self.poll_events(context, inputs, initial_count);
         inputs
             .extend(self.closed_sessions.drain(..).map(|session| Input::SessionClosed { session }));
         self.poll_probe_commands(context, inputs);
         for class in TrafficClass::ALL {
             self.read_class(class, inputs);
         }
+        // A revocation may have been confirmed while this thread was descheduled before a read.
+        self.poll_events(context, inputs, initial_count);
         if inputs.len() > initial_count {
             self.has_unread_input = !self.ready_list.is_empty();
             return Poll::Ready(());
         }
         self.has_unread_input = self.ready_list.poll_ready(context).is_ready();
         if self.has_unread_input { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    /// Also discards the requests from `first_index` on of the sessions that lose their access.
+    fn poll_events(
+        &mut self,
+        context: &mut Context<'_>,
+        inputs: &mut Vec<Input>,
+        first_index: usize,
+    ) {
+        while let Poll::Ready(Some(event)) = self.handle.events.poll_recv(context) {
+            match event {
+                BusEvent::Accepted(accepted) => self.start_inbound(*accepted, inputs),
+                BusEvent::ViewChanged(view) => {
+                    let refused_ids = self.change_view(view, inputs);
+                    let is_refused = |input: &mut Input| matches!(input, Input::Request { session, .. } if refused_ids.contains(session));
+                    inputs.extract_if(first_index.., is_refused).for_each(drop);
+                }
+            }
+        }
     }
 
     fn start_inbound(&mut self, accepted: AcceptedConnection, inputs: &mut Vec<Input>) {
@@ -309,6 +329,9 @@ impl Bus {
         ) {
             // The listener may have accepted it under an earlier view.
             Ok(mut connection) if connection.apply_view(&self.handle.view, inputs) => {
+                if let Peer::Client(_) = connection.peer {
+                    connection.start_input_share(self.input_budget.create_share());
+                }
                 connection.charge_client(&mut self.request_limiter, None);
                 self.inbound.insert(connection.id, connection);
             }
@@ -317,8 +340,11 @@ impl Bus {
         }
     }
 
-    fn change_view(&mut self, view: Arc<NodeView>, inputs: &mut Vec<Input>) {
-        self.inbound.retain(|_, connection| connection.apply_view(&view, inputs));
+    /// Returns the connections that it has closed.
+    fn change_view(&mut self, view: Arc<NodeView>, inputs: &mut Vec<Input>) -> HashSet<SessionId> {
+        let refused =
+            self.inbound.extract_if(|_, connection| !connection.apply_view(&view, inputs));
+        let refused_ids = refused.map(|(id, _)| id).collect();
         self.links.retain(|(Endpoint { node, role }, _), _| {
             view.config.find_node(*node).is_some_and(|node| node.roles.contains(role))
         });
@@ -326,6 +352,7 @@ impl Bus {
             inputs.push(Input::ConfigChanged(view.config.clone()));
         }
         self.handle.view = view;
+        refused_ids
     }
 
     fn read_class(&mut self, class: TrafficClass, inputs: &mut Vec<Input>) {
@@ -340,6 +367,27 @@ impl Bus {
                 ReadOutcome::Open { byte_count } => received_bytes += byte_count,
                 ReadOutcome::Closed => drop(self.inbound.remove(&id)),
             }
+            if self.input_budget.is_over_limit() {
+                self.close_buffering_sessions(inputs);
+            }
+        }
+    }
+
+    /// Closes sessions of the clients that hold the most input, until the role is below its limit.
+    fn close_buffering_sessions(&mut self, inputs: &mut Vec<Input>) {
+        let sessions = self.inbound.values().filter_map(|inbound| {
+            let Peer::Client(client) = &inbound.peer else { return None };
+            Some((client.client_id, inbound.id, inbound.input_share.as_ref()?))
+        });
+        let sessions = self.input_budget.select_sessions(sessions);
+        tracing::warn!(
+            session_count = sessions.len(),
+            "closing sessions that hold the most unprocessed input"
+        );
+        for session in sessions {
+            let inbound = self.inbound.remove(&session).expect("the session was listed");
+            inbound.shared.lock_state().disconnect();
+            inputs.push(Input::SessionClosed { session });
         }
     }
 }

@@ -112,6 +112,28 @@ impl Connection {
         self.decoder.frame_bytes_max = frame_bytes_max;
     }
 
+    /// Returns the memory of the input that has been read, and that `take_frame` has not returned.
+    pub fn count_buffered_input_bytes(&self) -> usize {
+        self.decoder.count_allocated_bytes() + self.tls.get_pending_input().len()
+    }
+
+    /// Reads a frame that may stay incomplete only up to `frame_bytes_max`. Larger ones may follow it.
+    pub async fn read_small_frame(
+        &mut self,
+        frame_bytes_max: usize,
+    ) -> Result<Option<Bytes>, ReadError> {
+        poll_fn(|context| {
+            let result = self.poll_frame(context);
+            match self.decoder.get_incomplete_frame_bytes() {
+                frame_bytes if result.is_pending() && frame_bytes > frame_bytes_max => {
+                    Poll::Ready(Err(ReadError::FrameTooLarge { frame_bytes, frame_bytes_max }))
+                }
+                _ => result,
+            }
+        })
+        .await
+    }
+
     /// Checksums the input from its decryption until `take_frame`, for messages that have no checksum of their own.
     pub fn enable_checksums(&mut self) {
         self.decoder.enable_checksums();
@@ -283,6 +305,7 @@ impl Connection {
     /// Sends `queue` and discards the peer's input until it closes, within `CLOSE_TIMEOUT`.
     /// Closing with unread input would reset the connection, which can destroy the last frames.
     pub async fn close_gracefully(mut self, mut queue: FrameQueue) {
+        self.decoder = FrameDecoder::new(0);
         let close = async {
             self.flush_queue(&mut queue).await?;
             self.stream.shutdown().await?;

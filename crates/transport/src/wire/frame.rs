@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::{io, mem};
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes};
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use lanecast_protocol::{Message, encode_message};
 
@@ -27,8 +27,10 @@ pub(crate) struct FrameDecoder {
     pub frame_bytes_max: usize,
     state: DecoderState,
     frames: VecDeque<Bytes>,
+    /// The sum of their lengths.
+    decoded_bytes: usize,
     /// The complete frames that follow `frames`, each after its length.
-    encoded_frames: BytesMut,
+    encoded_frames: io::Cursor<Vec<u8>>,
     has_checksums: bool,
     /// Has read the bytes of the incomplete frame, if that has any and checksums are enabled.
     digest: Option<Box<Digest>>,
@@ -54,6 +56,7 @@ impl FrameDecoder {
             frame_bytes_max,
             state,
             frames,
+            decoded_bytes: 0,
             encoded_frames,
             has_checksums: false,
             digest,
@@ -106,12 +109,14 @@ impl FrameDecoder {
                     let partial_checksum =
                         self.digest.take().map(|digest| digest.finalize() as u32);
                     self.checksums.push_back(checksum.or(partial_checksum));
-                    if self.frames.len() < DECODED_FRAME_COUNT_MAX && self.encoded_frames.is_empty()
+                    if self.frames.len() < DECODED_FRAME_COUNT_MAX
+                        && !self.encoded_frames.has_remaining()
                     {
+                        self.decoded_bytes += bytes.len();
                         self.frames.push_back(mem::take(bytes).into());
                     } else {
-                        self.encoded_frames.put_u32_le(bytes.len() as u32);
-                        self.encoded_frames.put_slice(bytes);
+                        self.encoded_frames.get_mut().put_u32_le(bytes.len() as u32);
+                        self.encoded_frames.get_mut().put_slice(bytes);
                     }
                     self.state = DecoderState::FRAME_START;
                 }
@@ -121,7 +126,8 @@ impl FrameDecoder {
 
     /// A damaged frame is an I/O error, so that its sender takes the connection for lost and sends it again.
     pub fn pop_frame(&mut self) -> io::Result<Option<Bytes>> {
-        let frame = self.frames.pop_front().or_else(|| self.pop_encoded_frame());
+        let frame = self.frames.pop_front().inspect(|frame| self.decoded_bytes -= frame.len());
+        let frame = frame.or_else(|| self.pop_encoded_frame());
         let expected = self.checksums.pop_front().flatten();
         if self.checksums.is_empty() {
             self.checksums.shrink_to(IDLE_FRAME_COUNT_MAX);
@@ -142,16 +148,32 @@ impl FrameDecoder {
 
     fn pop_encoded_frame(&mut self) -> Option<Bytes> {
         let frame_bytes = self.encoded_frames.try_get_u32_le().ok()? as usize;
-        let frame = Bytes::copy_from_slice(&self.encoded_frames[..frame_bytes]);
-        self.encoded_frames.advance(frame_bytes);
-        if self.encoded_frames.is_empty() {
-            self.encoded_frames = BytesMut::new();
+        let frame = self.encoded_frames.copy_to_bytes(frame_bytes);
+        if !self.encoded_frames.has_remaining() {
+            self.encoded_frames = Default::default();
         }
         Some(frame)
     }
 
+    /// Returns the length that the incomplete frame states, or 0.
+    pub fn get_incomplete_frame_bytes(&self) -> usize {
+        match self.state {
+            DecoderState::Length { .. } => 0,
+            DecoderState::Body { frame_bytes, .. } => frame_bytes,
+        }
+    }
+
+    /// Returns the memory of all frames that have not been popped, the incomplete one included.
+    pub fn count_allocated_bytes(&self) -> usize {
+        self.get_incomplete_frame_bytes()
+            + self.decoded_bytes
+            + self.frames.capacity() * size_of::<Bytes>()
+            + self.encoded_frames.get_ref().capacity()
+            + self.checksums.capacity() * size_of::<Option<u32>>()
+    }
+
     pub fn has_frames(&self) -> bool {
-        !self.frames.is_empty() || !self.encoded_frames.is_empty()
+        !self.frames.is_empty() || self.encoded_frames.has_remaining()
     }
 
     pub fn is_at_frame_boundary(&self) -> bool {
@@ -258,7 +280,7 @@ mod tests {
         decoder.enable_checksums();
         decoder.push_bytes(&[1, 0, 0, 0, 7].repeat(DECODED_FRAME_COUNT_MAX + 2)).unwrap();
         decoder.frames[1] = Bytes::from_static(&[6]);
-        *decoder.encoded_frames.last_mut().unwrap() ^= 1;
+        *decoder.encoded_frames.get_mut().last_mut().unwrap() ^= 1;
         let indexes = (0..DECODED_FRAME_COUNT_MAX + 2).filter(|_| decoder.pop_frame().is_err());
         assert_eq!(Vec::from_iter(indexes), [1, DECODED_FRAME_COUNT_MAX + 1]);
     }
@@ -278,6 +300,6 @@ mod tests {
                 push_frame(&mut decoder, 5000 + index);
             }
         }
-        assert!(!decoder.has_frames() && decoder.encoded_frames.capacity() == 0);
+        assert!(!decoder.has_frames() && decoder.encoded_frames.get_ref().capacity() == 0);
     }
 }

@@ -42,7 +42,7 @@ fn format_samples<M: Message + Debug>(is_included: impl Fn(&M) -> bool) -> Strin
 }
 
 fn is_from_client(hello: &Hello) -> bool {
-    matches!(hello.source, Source::Client | Source::Pipeline | Source::Probe)
+    matches!(hello.source, Source::Client | Source::Pipeline) || hello.source.is_for_process()
 }
 
 fn is_for_client(reply: &HelloReply) -> bool {
@@ -71,6 +71,7 @@ fn latest_client_version_has_its_committed_bytes() {
     let parts = [
         format_samples(is_from_client),
         format_samples(is_for_client),
+        format_samples::<crate::access_update::AccessUpdate>(|_| true),
         format_samples::<Request>(|_| true),
         format_samples::<Response>(|_| true),
     ];
@@ -107,6 +108,9 @@ fn released_versions_keep_their_bytes_and_meaning() {
             let actual = match fields[0] {
                 "Hello" => decode_message::<Hello>(&frame).map(format_line),
                 "HelloReply" => decode_message::<HelloReply>(&frame).map(format_line),
+                "AccessUpdate" => {
+                    decode_message::<crate::access_update::AccessUpdate>(&frame).map(format_line)
+                }
                 "Request" => decode_message::<Request>(&frame).map(format_line),
                 "Response" => decode_message::<Response>(&frame).map(format_line),
                 "NodeMessage" => decode_message::<NodeMessage>(&frame).map(format_line),

@@ -32,6 +32,10 @@ pub struct TestRole {
 
 impl TestCluster {
     pub fn create() -> TestCluster {
+        TestCluster::create_with_banks(2)
+    }
+
+    pub fn create_with_banks(bank_count: u32) -> TestCluster {
         let (reservations, addresses): (_, Vec<_>) = (0..3).map(|_| reserve_port()).unzip();
         let options = InitOptions {
             regions: vec!["east".to_owned(), "west".to_owned()],
@@ -39,7 +43,7 @@ impl TestCluster {
             lane_node_count: 2,
             replica_count: 1,
             member_count: 1,
-            bank_count: 2,
+            bank_count,
             addresses,
             ..InitOptions::default()
         };

@@ -5,6 +5,7 @@ mod cluster;
 mod cluster_version;
 mod handshake;
 mod init;
+mod input_limits;
 mod link_access;
 mod listener;
 mod raw_client;

@@ -15,6 +15,7 @@ use lanecast_transport::{
     Certificate, EXPIRY_WARNING_DAYS, Identity, Subject, compute_expiry, load_cluster_config,
 };
 
+use super::access_update::UpdateFlags;
 use super::client::read_signing_request;
 use super::node::get_replacement_marker_path;
 use super::probe::{Prober, ensure_no_blockers};
@@ -31,7 +32,7 @@ pub enum Command {
     List(OperatorFlags),
     /// Issue new certificates. The earlier ones stay valid until they are revoked or expire.
     Rotate(RotateArguments),
-    /// Close the connections of certificates and refuse them from now on.
+    /// Close the connections of certificates and refuse them from now on. For a client's, exits with 1 if a node does not confirm that.
     Revoke(RevokeArguments),
 }
 
@@ -80,6 +81,8 @@ pub struct RevokeArguments {
     #[arg(long, requires = "superseded")]
     force: bool,
     #[command(flatten)]
+    update: UpdateFlags,
+    #[command(flatten)]
     flags: OperatorFlags,
 }
 
@@ -87,12 +90,18 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::List(flags) => return list_certificates(&flags),
         Command::Rotate(arguments) => rotate_selection(arguments)?,
-        Command::Revoke(arguments) => revoke_selection(arguments)?,
+        Command::Revoke(arguments) => return revoke_selection(arguments),
     }
     Ok(ExitCode::SUCCESS)
 }
 
 impl Selection {
+    fn is_operator_only(&self) -> bool {
+        self.client == [OPERATOR_NAME]
+            && self.node.is_empty()
+            && !(self.all_clients || self.all_nodes)
+    }
+
     /// Returns the selected holders by the URI of their identity.
     fn list_holders(
         &self,
@@ -132,10 +141,7 @@ fn collect_serials(certificates: &[&Certificate]) -> BTreeSet<CertificateSerial>
 
 fn rotate_selection(arguments: RotateArguments) -> Result<()> {
     let RotateArguments { selection, csr, validity, flags } = arguments;
-    let is_operator_only = selection.client == [OPERATOR_NAME]
-        && selection.node.is_empty()
-        && !(selection.all_clients || selection.all_nodes);
-    let mut editor = if is_operator_only {
+    let mut editor = if selection.is_operator_only() {
         flags.open_renewal_editor()?
     } else {
         flags.open_current_editor()?
@@ -180,13 +186,21 @@ fn rotate_selection(arguments: RotateArguments) -> Result<()> {
     Ok(())
 }
 
-fn revoke_selection(arguments: RevokeArguments) -> Result<()> {
-    let RevokeArguments { serial: serials, selection, superseded, force, flags } = arguments;
+fn revoke_selection(arguments: RevokeArguments) -> Result<ExitCode> {
+    let RevokeArguments { serial: serials, selection, superseded, force, update, flags } =
+        arguments;
     ensure!(
         superseded || !(selection.all_clients || selection.all_nodes),
         "--all-clients and --all-nodes require --superseded"
     );
-    let (mut editor, registry) = (flags.open_current_editor()?, flags.load_registry()?);
+    let (mut editor, outdated_error) = match flags.open_current_editor() {
+        // The holder of a stolen key of the operator can keep the directory outdated.
+        Err(error) if selection.is_operator_only() && serials.is_empty() => {
+            (flags.open_editor()?, Some(error))
+        }
+        editor => (editor?, None),
+    };
+    let registry = flags.load_registry()?;
     for serial in &serials {
         let is_known =
             registry.certificates.iter().any(|certificate| certificate.serial == *serial);
@@ -201,14 +215,16 @@ fn revoke_selection(arguments: RevokeArguments) -> Result<()> {
     if let Some(serial) = serials.iter().find(|serial| kept_serials.contains(serial)) {
         anyhow::bail!("nothing was changed: --serial={serial} is not superseded");
     }
-    let certificates: Vec<&Certificate> = (registry.certificates.iter())
+    let mut certificates: Vec<&Certificate> = (registry.certificates.iter())
         .filter(|certificate| {
             serials.contains(&certificate.serial)
                 || holders.contains_key(&certificate.identity.to_string())
         })
         .filter(|certificate| !kept_serials.contains(&certificate.serial))
-        .filter(|certificate| !editor.config.access.is_revoked(certificate.serial))
         .collect();
+    // A repeated command waits for the nodes again.
+    let has_client = certificates.iter().any(|certificate| certificate.get_client().is_some());
+    certificates.retain(|certificate| !editor.config.access.is_revoked(certificate.serial));
     revoke_certificates(&mut editor, certificates.iter().copied());
     let config = &editor.config;
     let mut nodes = config.nodes.clone();
@@ -228,11 +244,21 @@ fn revoke_selection(arguments: RevokeArguments) -> Result<()> {
                 .then(|| format!("still runs with certificate {serial}"))
         }))?;
     }
+    if let Some(error) = outdated_error {
+        let blockers = update.update_nodes(&flags, editor.into_config())?;
+        blockers
+            .iter()
+            .for_each(|blocker| eprintln!("warning: the revocation is not confirmed: {blocker}"));
+        return Err(error.context("the revocation was sent to the nodes, but in the directory"));
+    }
     commit_and_report(&mut editor)?;
     for Certificate { serial, name, .. } in certificates {
         println!("Revoked certificate {serial} of {name}.");
     }
-    Ok(())
+    match has_client {
+        true => update.enforce_access(&flags, editor.into_config()),
+        false => Ok(ExitCode::SUCCESS),
+    }
 }
 
 /// A rotation that was interrupted has registered a certificate that its holder cannot have received.

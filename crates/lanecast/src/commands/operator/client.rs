@@ -9,6 +9,7 @@ use lanecast_protocol::{ClientId, ClientIdentity, validate_name};
 use lanecast_setup::Holder;
 use lanecast_transport::{load_cluster_config, read_text_file};
 
+use super::access_update::UpdateFlags;
 use super::{OperatorFlags, ValidityFlags, commit_and_report, find_client, print_table};
 
 #[derive(clap::Subcommand)]
@@ -16,7 +17,7 @@ pub enum Command {
     /// Give a new bank or auditor an ID and credentials. It can connect at once.
     #[command(visible_aliases = ["enroll", "add"])]
     Enrol(EnrolArguments),
-    /// Close a client's connections and refuse new ones.
+    /// Make every node close a client's connections and refuse new ones. Exits with 1 if a node does not confirm that.
     Suspend(NameArguments),
     /// Accept a suspended client again.
     Resume(NameArguments),
@@ -51,14 +52,16 @@ pub struct NameArguments {
     /// The client's name.
     name: String,
     #[command(flatten)]
+    update: UpdateFlags,
+    #[command(flatten)]
     flags: OperatorFlags,
 }
 
 pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Enrol(arguments) => enrol_client(arguments)?,
-        Command::Suspend(arguments) => set_suspension(arguments, true)?,
-        Command::Resume(arguments) => set_suspension(arguments, false)?,
+        Command::Suspend(arguments) => return set_suspension(arguments, true),
+        Command::Resume(arguments) => return set_suspension(arguments, false),
         Command::List(flags) => list_clients(&flags)?,
     }
     Ok(ExitCode::SUCCESS)
@@ -93,7 +96,8 @@ fn enrol_client(arguments: EnrolArguments) -> Result<()> {
     Ok(())
 }
 
-fn set_suspension(NameArguments { name, flags }: NameArguments, is_suspended: bool) -> Result<()> {
+fn set_suspension(arguments: NameArguments, is_suspended: bool) -> Result<ExitCode> {
+    let NameArguments { name, update, flags } = arguments;
     let registry = flags.load_registry()?;
     let client_id = find_client(&registry, &name)?.get_client().expect("a client").client_id;
     let mut editor = flags.open_suspension_editor(client_id)?;
@@ -103,11 +107,22 @@ fn set_suspension(NameArguments { name, flags }: NameArguments, is_suspended: bo
             client_id != ClientId::OPERATOR,
             "the operator cannot be suspended; rotate and revoke its certificate instead"
         );
-        access.suspended_clients.insert(client_id);
+        access.suspend_client(client_id);
     } else {
         access.resume_client(client_id);
     }
-    commit_and_report(&mut editor)
+    commit_and_report(&mut editor)?;
+    let config = editor.into_config();
+    if is_suspended {
+        return update.enforce_access(&flags, config);
+    }
+    // A node that misses a resumption only keeps refusing the client.
+    for blocker in
+        update.update_nodes(&flags, config).unwrap_or_else(|error| vec![error.to_string()])
+    {
+        eprintln!("warning: the resumption is not confirmed: {blocker}");
+    }
+    Ok(ExitCode::SUCCESS)
 }
 
 fn list_clients(flags: &OperatorFlags) -> Result<()> {

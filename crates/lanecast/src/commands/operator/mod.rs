@@ -1,7 +1,9 @@
 //! The operator's commands that change a running cluster's files, and what they share.
 //!
-//! They write only to the directory of the cluster file. The operator distributes the files.
+//! They write only to the directory of the cluster file. The operator distributes the files, and the commands
+//! that change a client's access also send that to the nodes.
 
+mod access_update;
 pub mod archive;
 pub mod authority;
 pub mod certificate;
@@ -24,7 +26,9 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use lanecast_protocol::{ClusterConfig, NodeConfig};
 use lanecast_setup::{Authority, ClusterEditor, Holder, Registry};
-use lanecast_transport::{Certificate, ClusterDirectory, VALIDITY_DAYS_DEFAULT, compute_expiry};
+use lanecast_transport::{
+    Certificate, ClusterDirectory, Subject, VALIDITY_DAYS_DEFAULT, compute_expiry,
+};
 
 use super::output::{ignore_closed_pipe, write_table};
 
@@ -99,6 +103,18 @@ fn find_node<'a>(config: &'a mut ClusterConfig, name: &str) -> Result<&'a mut No
 /// Returns the latest certificate of the client `name`.
 fn find_client<'a>(registry: &'a Registry, name: &str) -> Result<&'a Certificate> {
     registry.find_client(name).with_context(|| format!("no client is named {name:?}"))
+}
+
+/// Returns the nodes that have a certificate which is not revoked. All others are refused by their peers.
+fn list_nodes_with_certificates(config: &ClusterConfig, registry: &Registry) -> Vec<NodeConfig> {
+    let mut nodes = config.nodes.clone();
+    nodes.retain(|node| {
+        let subject = Subject::for_node(node);
+        // A registry from a backup may lack a node.
+        registry.find_latest_certificate(&subject).is_none()
+            || registry.find_active_certificate(&subject, &config.access).is_some()
+    });
+    nodes
 }
 
 fn revoke_certificates<'a>(

@@ -273,14 +273,10 @@ pub(super) fn get_replacement_marker_path(flags: &OperatorFlags, node: &NodeConf
 
 /// Waits until every lane node that has a valid certificate runs with the latest cluster file.
 fn wait_for_lane_nodes(flags: &OperatorFlags, timeout: Duration) -> Result<ExitCode> {
-    let (prober, mut certificates) = (Prober::open(flags)?, flags.load_registry()?.certificates);
-    let (config, mut nodes) = (&prober.config, prober.config.nodes.clone());
-    certificates.retain(|certificate| !config.access.is_revoked(certificate.serial));
-    nodes.retain(|node| {
-        let subject = Subject::for_node(node);
-        node.roles.contains(&Role::Lane)
-            && certificates.iter().any(|certificate| certificate.identity.subject == subject)
-    });
+    let (prober, registry) = (Prober::open(flags)?, flags.load_registry()?);
+    let config = &prober.config;
+    let mut nodes = super::list_nodes_with_certificates(config, &registry);
+    nodes.retain(|node| node.roles.contains(&Role::Lane));
     let changes = config.summarize_changes();
     Ok(wait_until_unblocked(timeout, || {
         prober.list_blockers(&nodes, |report| {

@@ -1,6 +1,7 @@
 //! Finds out from the running nodes whether the operator's directory lacks a change.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -43,7 +44,7 @@ impl OperatorFlags {
         requires_accepted_certificate: bool,
         resolved_client: Option<ClientId>,
     ) -> Result<ClusterEditor> {
-        let editor = self.open_editor()?;
+        let mut editor = self.open_editor()?;
         // A command must also work in order to replace lost credentials of the operator.
         let path = self.get_directory().get_client_path(OPERATOR_NAME);
         let Ok(credentials) = ClientCredentials::load(path) else { return Ok(editor) };
@@ -67,11 +68,16 @@ impl OperatorFlags {
             }
             let report = result.ok()?;
             has_answer.send_replace(true);
-            let cause = describe_outdated_directory(&report, config)?;
-            let client_ids = list_unresolved_suspensions(&report, config);
-            Some((report.cluster_file.revision, format!("{}: {cause}", node.name), client_ids))
+            Some((node.name.clone(), report))
         };
-        let mut causes = build_runtime()?.block_on(join_all(config.nodes.iter().map(probe_node)));
+        let reports = build_runtime()?.block_on(join_all(config.nodes.iter().map(probe_node)));
+        let reports = Vec::from_iter(reports.into_iter().flatten());
+        resolve_suspensions(&mut editor.config, &reports, resolved_client);
+        let mut causes = Vec::from_iter(reports.iter().map(|(name, report)| {
+            let cause = describe_outdated_directory(report, &editor.config)?;
+            let client_ids = list_unresolved_suspensions(report, &editor.config);
+            Some((report.cluster_file.revision, format!("{name}: {cause}"), client_ids))
+        }));
         if let Some(client_id) = resolved_client
             && causes.iter().flatten().any(|(_, _, client_ids)| client_ids.contains(&client_id))
         {
@@ -91,6 +97,35 @@ impl OperatorFlags {
             );
         }
         Ok(editor)
+    }
+}
+
+/// Gives each client with an unresolved suspension the state that it has on most of the cluster's nodes, if
+/// those have answered. The command itself decides that of `resolved_client`.
+fn resolve_suspensions(
+    config: &mut ClusterConfig,
+    reports: &[(String, NodeReport)],
+    resolved_client: Option<ClientId>,
+) {
+    let client_ids =
+        reports.iter().flat_map(|(_, report)| list_unresolved_suspensions(report, config));
+    for client_id in BTreeSet::from_iter(client_ids.filter(|&id| Some(id) != resolved_client)) {
+        let tables = reports.iter().map(|(_, report)| &report.cluster_file.changes.access);
+        let suspending_count =
+            tables.filter(|access| access.suspended_clients.contains(&client_id)).count();
+        let decision = if 2 * suspending_count > config.nodes.len() {
+            config.access.suspended_clients.insert(client_id);
+            "Most nodes have it, so the next revision keeps it; `lanecast client resume` ends it"
+        } else if 2 * (reports.len() - suspending_count) > config.nodes.len() {
+            config.access.suspended_clients.insert(client_id);
+            config.access.resume_client(client_id);
+            "Most nodes serve that client, so the next revision records its end"
+        } else {
+            continue;
+        };
+        eprintln!(
+            "warning: the cluster file lacks a node's suspension of client_id={client_id}. {decision}."
+        );
     }
 }
 
