@@ -28,16 +28,19 @@ Only the chosen ones were built.
 A wrong guess: the rule that discards samples after a short stop looked independent of this change. With a region's clocks an hour ahead, each reply from that region discarded the
 correct samples, and clients without a clock got nothing. The rule now applies only while the local clock agrees with the time.
 
+Another: witnesses first also replaced lane nodes that were only slow. With 2 s on every link between lane nodes, each then counted as a possible successor, and the lanes changed leaders without
+completing a round (`lanes_elect_leaders_over_links_that_are_slower_than_the_election_delay`). A node that hears lane nodes, and gets no timely answer from any, asks no witness.
+
 ## Cost
 
 A healthy cluster sends no probe. Each lane node dials its witnesses once at its start, when it has no sample. The longest delivery after a crash, simulated with round trips of 30 to 80 ms and clients that send no clock:
 
 | Fault | Before | Now |
 |---|---|--:|
-| One wrong clock and one crash, in all 12 combinations | No end | TIME1 |
-| Two lane nodes share a host, and the third crashes | No end | TIME2 |
+| One wrong clock and one crash, in all 12 combinations | No end | 1.12 s |
+| Two lane nodes share a host, and the third crashes | No end | 1.06 s |
 
-While witnesses decide, one whose clock is up to 2 s ahead can move times by as much if it is the median, as a lane node can.
+Such clients wait for the second in which the crashed node still counts as recent. While witnesses decide, one whose clock is up to 2 s ahead can move times by as much if it is the median, as a lane node can.
 
 ## Checks
 

@@ -352,7 +352,10 @@ impl WallClock {
                         && matches!(vote, Vote::Sample(ms) if is_within_tolerance(ms, unix_ms))
                 })
         });
-        if is_sufficient {
+        // Lane nodes that report, and of which none answers in time, are too far for this node to lead.
+        let is_too_far =
+            !votes.is_empty() && votes.iter().all(|(.., vote)| matches!(vote, Vote::Report(_)));
+        if is_sufficient || is_too_far {
             return lane_ms;
         }
 
