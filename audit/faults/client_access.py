@@ -1,5 +1,6 @@
 """The operator's procedures that stop no node, and so can run beside any fault."""
 
+import logging
 import shutil
 import time
 from datetime import UTC, datetime
@@ -8,17 +9,32 @@ from math import inf
 from audit.faults.context import Context
 from audit.faults.local_cluster import BANK_NAMES
 from audit.record import OPERATOR_ID, DatePolicy, Denial, IdExpiry
-from audit.recording.cluster import parse_json_lines, record_hashes
+from audit.recording.cluster import (
+    ProcedureError,
+    parse_json_lines,
+    record_hashes,
+    retry_until_success,
+)
 from audit.recording.load import Load
 from audit.recording.postings import EXPIRY_HORIZON_MS
 
 DENIAL_DURATION_S = 2
 
 
-def _change_access(context: Context, *arguments: str) -> None:
-    with context.revision_lock:
-        context.run_operator_command(*arguments)
+def _change_access(context: Context, *arguments: str) -> float:
+    """Return the time of success. The lock is free between attempts, which need every node."""
+    logging.info(f"    lanecast {' '.join(arguments)}")
+
+    def run_once() -> float:
+        with context.revision_lock:
+            process = context.local.cluster.run_command(*arguments, "--timeout", 2)
+        if process.returncode != 0:
+            raise ProcedureError(f"{arguments} exited with {process.returncode}: {process.stderr}")
+        return time.monotonic()
+
+    success_s = retry_until_success(run_once)
     context.wait_for_revision()
+    return success_s
 
 
 def _choose_bank(context: Context) -> str:
@@ -41,8 +57,7 @@ def set_date_policy(context: Context) -> None:
 
 def suspend_bank(context: Context) -> None:
     name = _choose_bank(context)
-    _change_access(context, "client", "suspend", name)
-    start_s = time.monotonic()
+    start_s = _change_access(context, "client", "suspend", name)
     time.sleep(DENIAL_DURATION_S)
     context.recorder.record.denials.append(Denial(name, start_s, time.monotonic()))
     _change_access(context, "client", "resume", name)
@@ -59,8 +74,8 @@ def rotate_bank_certificate(context: Context) -> None:
         load.start_client(cluster.load_identity(copy_name), rate=100)
         context.run_operator_command("certificate", "rotate", "--client", name)
         time.sleep(1)
-        _change_access(context, "certificate", "revoke", "--client", name, "--superseded")
-        record.denials.append(Denial(copy_name, time.monotonic(), inf))
+        start_s = _change_access(context, "certificate", "revoke", "--client", name, "--superseded")
+        record.denials.append(Denial(copy_name, start_s, inf))
         time.sleep(DENIAL_DURATION_S)
 
 
