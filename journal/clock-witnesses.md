@@ -19,7 +19,7 @@ Only the chosen ones were built.
 | Question | Rejected | Chosen |
 |---|---|---|
 | When witnesses count | Always: a healthy cluster would send more messages, and three wrong replicas would outvote the lane nodes | Only while the lane nodes do not suffice |
-| When they are asked | Once the crashed node's sample has expired: writes stop for a handshake and a round trip | Once it is 1 s old, so the tie is broken before it arises |
+| When they are asked | Once the crashed node's sample has expired: writes stop for a handshake and a round trip | Once it is 1 s old, or the node is suspected. By the age alone, clients without a clock waited 1.1 s, and 3 of 50 runs on an overloaded machine exceeded 2 s |
 | A witness that has not answered | Ignored: after a step of a region's clocks, the leader and its nearest witnesses outvote the lane nodes of the other regions | It counts against every time |
 | Votes | One per process: a machine with two lane nodes and a replica outvotes two correct machines | One per host |
 | What a witness may do | Only choose between lane nodes' clocks: a sole member whose clock is 1.9 s behind would write early times, and one whose clock is wrong would still stop | Its clock can be the median |
@@ -37,10 +37,10 @@ A healthy cluster sends no probe. Each lane node dials its witnesses once at its
 
 | Fault | Before | Now |
 |---|---|--:|
-| One wrong clock and one crash, in all 12 combinations | No end | 1.12 s |
-| Two lane nodes share a host, and the third crashes | No end | 1.06 s |
+| One wrong clock and one crash, in all 12 combinations | No end | 315 ms |
+| Two lane nodes share a host, and the third crashes | No end | 244 ms |
 
-Such clients wait for the second in which the crashed node still counts as recent. While witnesses decide, one whose clock is up to 2 s ahead can move times by as much if it is the median, as a lane node can.
+While witnesses decide, one whose clock is up to 2 s ahead can move times by as much if it is the median, as a lane node can.
 
 ## Checks
 

@@ -336,9 +336,11 @@ impl WallClock {
         }));
         let lane_ms = find_agreed_unix_ms(now.unix_ms, votes.iter().map(|&(.., vote)| vote));
 
-        // A sample that is overdue may be that of a crashed node, so the witnesses are asked before it expires.
+        // A node that is silent or overdue may have crashed, so the witnesses are asked before its sample expires.
         let recent_votes = votes.iter().map(|&(node, peer, vote)| match vote {
-            Vote::Sample(unix_ms) if !peer.has_recent_sample(now) => {
+            Vote::Sample(unix_ms)
+                if !peer.has_recent_sample(now) || find_reported_ms(node).is_none() =>
+            {
                 (node, peer, Vote::Report(unix_ms))
             }
             vote => (node, peer, vote),

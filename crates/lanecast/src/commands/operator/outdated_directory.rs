@@ -1,6 +1,6 @@
 //! Finds out from the running nodes whether the operator's directory lacks a change.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use lanecast_transport::{
 use super::OperatorFlags;
 use crate::commands::client_flags::build_runtime;
 
-/// A revocation must not wait long for a silent node. If no node has answered by then, the timeout
+/// A revocation must not wait long for a silent node. If no node has answered by then, or a suspension is unresolved, the timeout
 /// of the dials applies.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -51,11 +51,14 @@ impl OperatorFlags {
         let config = &editor.config;
         let connector = Connector::new(config.clone().into(), &credentials)?;
         let has_answer = tokio::sync::watch::Sender::new(false);
-        let refusal = OnceCell::new();
+        let (refusal, needs_majority) = (OnceCell::new(), Cell::new(false));
         let probe_node = async |node: &NodeConfig| {
             let wait_for_timeout = async {
                 tokio::time::sleep(PROBE_TIMEOUT).await;
                 drop(has_answer.subscribe().wait_for(|&has_answer| has_answer).await);
+                if needs_majority.get() {
+                    std::future::pending().await
+                }
             };
             let result = tokio::select! {
                 result = connector.probe_node(node) => result,
@@ -68,6 +71,9 @@ impl OperatorFlags {
             }
             let report = result.ok()?;
             has_answer.send_replace(true);
+            if !list_unresolved_suspensions(&report, config).is_empty() {
+                needs_majority.set(true);
+            }
             Some((node.name.clone(), report))
         };
         let reports = build_runtime()?.block_on(join_all(config.nodes.iter().map(probe_node)));
