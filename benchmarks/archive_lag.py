@@ -1,4 +1,4 @@
-"""Measures how far the archive of a trial is behind its order. `docs/workloads.md` is the manual."""
+"""Measures how far a trial's archive is behind its order. `docs/workloads.md` is the manual."""
 
 import argparse
 import bisect
@@ -41,7 +41,8 @@ def print_lags(segment_path: Path, replica_paths: list[Path]) -> None:
     for line in segment_path.read_text().splitlines():
         unix_time, position = json.loads(line)
         indexes = ((times_ms, bisect.bisect(ends, position)) for times_ms, ends in timelines)
-        applied_ms = min((times[index] for times, index in indexes if index < len(times)), default=0)
+        applied_times_ms = (times[index] for times, index in indexes if index < len(times))
+        applied_ms = min(applied_times_ms, default=0)
         if applied_ms > 0:
             lag_ms = (unix_time - reports[0]["start_at"]) * 1000 - applied_ms
             lags.append((applied_ms // 1000, lag_ms))
