@@ -8,7 +8,9 @@ They were the limits of [an earlier fix](copies-withhold-results.md). The simula
 - **Fix.** While a peer that has reported within 3 s has nothing as late as the base, the trim cursor stays at the last periodic round.
 - **Rejected.** Only periodic snapshots as bases: `lanecast snapshot` would no longer free space. Waiting for that peer's own base: a lagging one would hold the logs without a limit.
 - **Cost.** At most one interval of log, which the disk size includes.
-- **Tests.** `lanes_keep_the_log_after_the_periodic_snapshot_of_a_replica_that_lacks_a_fresh_one`. The last phase of random runs no longer accepts that wait.
+- **Tests.** `lanes_keep_the_log_after_the_periodic_snapshot_of_a_replica_that_lacks_a_fresh_one`. The last phase of random runs no longer accepts that wait. It is omitted if an earlier fault has caused the trim.
+- **First attempt.** It counted only peers that had reported. In seed 3628 an added replica made its first snapshot the base before the third replica's first report. A peer now counts for the first 3 s too.
+- **Limit.** A replica that reaches the lanes but no peer for over 3 s looks stopped, and a stopped one must not hold the logs. Without that exception, `lanecast snapshot` would free no space while any replica is down.
 
 ## A copy loaded no checkpoint
 

@@ -40,7 +40,7 @@ pub(super) struct BaseSnapshot {
     unreadable_round: Option<Round>,
     /// The last report of each replica, this one included.
     reports: BTreeMap<NodeId, VerificationReport>,
-    /// When each peer's last report has arrived.
+    /// When each peer's last report has arrived, or else since when its first one is expected.
     report_times: BTreeMap<NodeId, Timestamp>,
     /// Whether a running peer has not read back a snapshot as late as `base`.
     is_base_ahead: bool,
@@ -102,10 +102,19 @@ impl BaseSnapshot {
         result_end.min(find_second_highest(statement_ends))
     }
 
-    fn compare_base_with_peers(&mut self, now: Timestamp) {
-        self.report_times.retain(|_, time| now < *time + SILENT_INTERVAL_COUNT * REPORT_INTERVAL);
-        let mut reports = self.report_times.keys().filter_map(|peer| self.reports.get(peer));
-        self.is_base_ahead = reports.any(|report| report.is_primary && report.end < self.base);
+    /// A peer that has not reported yet counts as running, for as long as its first report may take.
+    fn compare_base_with_peers(&mut self, now: Timestamp, config: &ClusterConfig, node: NodeId) {
+        self.report_times.retain(|&peer, _| config.find_node(peer).is_some());
+        for peer in list_replicas(config).filter(|peer| peer.id != node) {
+            if peer.statements || config.is_retention_reporter(peer) {
+                self.report_times.entry(peer.id).or_insert(now);
+            }
+        }
+        self.is_base_ahead = self.report_times.iter().any(|(peer, &time)| {
+            now < time + SILENT_INTERVAL_COUNT * REPORT_INTERVAL
+                && (self.reports.get(peer))
+                    .is_none_or(|report| report.is_primary && report.end < self.base)
+        });
     }
 
     /// Returns whether a peer's cluster file is later than `config`, and lists replicas with statements.
@@ -168,7 +177,7 @@ impl<S: StateMachine> Replica<S> {
             self.snapshots.reports.next_report = now;
             self.select_candidate();
         }
-        self.base_snapshot.compare_base_with_peers(now);
+        self.base_snapshot.compare_base_with_peers(now, &self.config, self.node.id);
         self.pin_snapshots();
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{NodeId, Role};
+use lanecast_protocol::{HistoryPolicy, NodeId, Role};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -30,6 +30,11 @@ pub fn check_replica_pair(cluster: &mut Cluster, load: Load, random: &mut Random
     let mut replicas = cluster.list_nodes_with_role(Role::Replica);
     replicas.shuffle(random);
     let (&[survivor, returning], others) = replicas.split_first_chunk().expect("three are listed");
+    if is_history_discarded(cluster, survivor) {
+        cluster.stop_load();
+        cluster.wait_until_converged(CONVERGENCE_TIMEOUT);
+        return;
+    }
     cluster.cut_power(returning);
     cluster.run_for(draw_duration(random, 400, 6400));
     if random.random_bool(0.3) {
@@ -64,6 +69,22 @@ pub fn check_replica_pair(cluster: &mut Cluster, load: Load, random: &mut Random
     cluster.heal_all();
     cluster.stop_load();
     cluster.wait_until_converged(CONVERGENCE_TIMEOUT);
+}
+
+/// Returns whether nothing continues the last snapshot of `replica`. While an earlier fault has cut it off from
+/// its peers, the lanes may have trimmed up to a snapshot that only two of those were asked for.
+fn is_history_discarded(cluster: &Cluster, replica: NodeId) -> bool {
+    let round = cluster.get_snapshot_status(replica).latest.unwrap_or_default().round;
+    let is_trimmed = |node, lane| {
+        let log = cluster.find_member(node, lane).expect("every lane node runs").get_log();
+        let entries = cluster.get_committed_entries(lane).iter();
+        entries
+            .take_while(|entry| entry.index < log.get_first_index())
+            .any(|entry| entry.round > round)
+    };
+    cluster.get_config().retention.history == HistoryPolicy::Discard
+        && (cluster.list_lanes().into_iter())
+            .any(|lane| cluster.list_members(lane).into_iter().all(|node| is_trimmed(node, lane)))
 }
 
 fn wait_for_results(cluster: &mut Cluster, pair: [NodeId; 2]) {

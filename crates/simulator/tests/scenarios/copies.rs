@@ -236,6 +236,17 @@ fn copy_keeps_the_last_state_while_the_archive_cannot_be_replayed() {
 
 #[test]
 fn lanes_keep_the_log_after_the_periodic_snapshot_of_a_replica_that_lacks_a_fresh_one() {
+    check_survivor_without_fresh_snapshot(false);
+}
+
+/// A known issue: its peers take that replica for stopped.
+#[test]
+#[should_panic(expected = "waiting until the result arrives")]
+fn lanes_keep_the_log_of_a_replica_whose_reports_reach_no_peer() {
+    check_survivor_without_fresh_snapshot(true);
+}
+
+fn check_survivor_without_fresh_snapshot(are_reports_lost: bool) {
     let mut topology = build_topology(HistoryPolicy::Discard);
     topology.retention.snapshot_interval_s = 8.0;
     let mut cluster = Cluster::start(topology, 1);
@@ -244,9 +255,18 @@ fn lanes_keep_the_log_after_the_periodic_snapshot_of_a_replica_that_lacks_a_fres
     };
     cluster.crash_node(lagging);
     cluster.start_load(Load { conflict_ratio: 0.0, ..Load::default() });
-    cluster.run_for(Duration::from_secs(11));
+    cluster.run_for(Duration::from_secs(9));
+    cluster.add_filter(move |envelope| match envelope.message {
+        NodeMessage::Replica(ReplicaMessage::Snapshot(SnapshotMessage::Verification(_)))
+            if are_reports_lost && envelope.source.node == survivor =>
+        {
+            Delivery::Drop
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for(Duration::from_secs(2));
     cluster.start_node(lagging);
-    cluster.run_for(Duration::from_secs(4));
+    cluster.run_for(Duration::from_millis(4800));
     let [fresh, periodic] = [donor, survivor].map(|node| cluster.get_snapshot_status(node).latest);
     assert!(fresh > periodic && fresh == cluster.get_snapshot_status(lagging).latest);
     [donor, lagging].into_iter().for_each(|node| cluster.wipe_disk(node));
