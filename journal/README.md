@@ -239,6 +239,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [A replica never catches up from members with slow disks](bugs/slow-reads-keep-replica-behind.md)
 - [Starved followers deposed or degraded a healthy leader](bugs/starved-followers-depose-leader.md)
 - [The archive fell behind at the peak rate](bugs/archive-lags-at-peak.md)
+- [Workers whose uploads failed or hung stopped the archive](bugs/failing-workers-stop-archive.md)
 - [The shards of a tail failed over one after another](bugs/shards-fail-over-in-turn.md)
 - [A subscription stayed on a replica that fell behind](bugs/subscription-stays-on-lagging-replica.md)
 - [A following tail exited while the whole order was stalled](bugs/tail-exits-in-stalled-order.md)

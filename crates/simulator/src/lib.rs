@@ -34,7 +34,9 @@ mod topology;
 mod trace;
 mod versioned_ledger;
 
-pub use cluster::{ArchiveLink, NodeLimits, RawSessionId, Stutter, TailId, TailState, Tunnel};
+pub use cluster::{
+    ArchiveLink, NodeLimits, RawSessionId, Stutter, TailId, TailState, Tunnel, UploadFault,
+};
 pub use cluster::{Call, CallId, ClientHandle, ClientSetup, ExpiryLoad, Load, NodeState};
 pub use cluster::{Cluster, ClusterBackup, WALL_CLOCK_ORIGIN};
 pub use coverage::{Coverage, RareState};

@@ -232,6 +232,11 @@ impl BlockChecker {
             if is_recheck {
                 self.recheck_passes[self.recheck_kind].start = sequence + 1;
             } else {
+                for job_id in sequences.start..=sequence {
+                    if self.pool.is_held_locally(job_id) {
+                        self.pool.finish_job(now, job_id, self.node);
+                    }
+                }
                 (self.next_sequence, self.checked) =
                     (self.next_sequence.max(sequence + 1), Some(segment));
                 for &(peer, _) in self.peers.iter().filter(|(_, is_local)| *is_local) {
@@ -321,7 +326,6 @@ impl BlockChecker {
 
     /// Assigns `sequences` to the workers. Returns the first of them that this replica's own check can cover now.
     fn assign_segments(&mut self, now: Timestamp, sequences: Range<u64>) -> Range<u64> {
-        self.pool.poll_silences(now);
         let mut unread =
             sequences.clone().filter(|sequence| !self.worker_checks.contains_key(sequence));
         _ = unread.all(|sequence| self.pool.assign_job(now, sequence));

@@ -34,20 +34,25 @@ pub(super) fn list_successors(config: &ClusterConfig) -> Vec<(usize, NodeId)> {
     successors
 }
 
-/// Ranks the first worker of each region, then the full replicas, and then the other successors, so that
-/// consecutive ones are in different regions. No other replica writes.
+/// Ranks the successors and the full replicas in turn, since a fault may affect all of one kind, and consecutive
+/// ones in different regions. No other replica writes.
 pub(super) fn compute_rank(config: &ClusterConfig, node: &NodeConfig) -> Option<u32> {
     let mut region_counts = BTreeMap::new();
     let is_full = |replica: &&NodeConfig| {
         if replica.id == node.id { !node.apply_only } else { replica.is_full_replica() }
     };
-    let full_replicas = config.nodes.iter().filter(is_full).map(|replica| {
-        (1, *region_counts.entry(&replica.region).and_modify(|n| *n += 1).or_insert(0), replica.id)
-    });
-    let successors = list_successors(config).into_iter().map(|(index, id)| (2 * index, 0, id));
-    let mut replicas = Vec::from_iter(full_replicas.chain(successors));
-    replicas.sort_unstable();
-    replicas.iter().position(|&(.., id)| id == node.id).map(|rank| rank as u32)
+    let mut full_replicas = Vec::from_iter(config.nodes.iter().filter(is_full).map(|replica| {
+        (*region_counts.entry(&replica.region).and_modify(|n| *n += 1).or_insert(0), replica.id)
+    }));
+    full_replicas.sort_unstable();
+    let successors = list_successors(config);
+    if !successors.is_empty() && !full_replicas.is_empty() {
+        full_replicas.rotate_left(1);
+    }
+    let mut replicas =
+        Vec::from_iter(successors.iter().enumerate().chain(full_replicas.iter().enumerate()));
+    replicas.sort_by_key(|&(index, _)| index);
+    replicas.iter().position(|(_, (_, id))| *id == node.id).map(|rank| rank as u32)
 }
 
 struct Heartbeat {

@@ -12,7 +12,7 @@ use lanecast_protocol::{
 use super::worker_pool::REMOTE_JOB_COUNT_MAX;
 use super::{Archiver, ArchiverContext};
 
-/// A worker that has applied this much less than the writer takes no spans.
+/// A worker that has applied this much less than the writer does not answer, and so gets no spans.
 const WORKER_LAG_MAX: Duration = Duration::from_millis(300);
 /// Nor does one whose upload or job has failed within this time.
 pub(super) const REFUSAL_DURATION: Duration = Duration::from_secs(2);
@@ -38,14 +38,16 @@ impl Archiver {
                     // The succession's silence has ended before its head was verified.
                     self.is_takeover_due &= self.handled_succession.take().is_none();
                 }
-                let is_current = !self.is_behind(own_round, applied_round, WORKER_LAG_MAX);
-                if state_machine != own_state_machine || !is_current || !self.can_upload(now) {
+                if state_machine != own_state_machine || !self.can_upload(now) {
                     return self.uploader.replace_jobs(now, peer, Vec::new());
                 }
                 spans.retain(|span| self.is_valid_span(span));
                 spans.truncate(REMOTE_JOB_COUNT_MAX);
                 self.uploader.replace_jobs(now, peer, spans);
-                self.uploader.due_replies.insert(peer);
+                // Its spans may be the cause of a lag, so it keeps them.
+                if !self.is_behind(own_round, applied_round, WORKER_LAG_MAX) {
+                    self.uploader.due_replies.insert(peer);
+                }
             }
             ArchiveJobMessage::UploadReply { spans } => {
                 if let Some(writer) = self.writer.as_mut().filter(|_| now >= self.sole_upload_end) {

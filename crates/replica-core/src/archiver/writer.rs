@@ -94,7 +94,6 @@ impl Writer {
         schedule: &Schedule,
         context: &ArchiverContext<'_, impl StateMachine>,
     ) -> Vec<(NodeId, Vec<Span>)> {
-        self.pool.poll_silences(now);
         let mut waiting = self.spans.iter().filter(|(_, pending)| pending.upload.is_none());
         let mut has_room = waiting.all(|(&job_id, _)| self.pool.assign_job(now, job_id));
         while has_room

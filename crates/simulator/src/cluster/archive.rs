@@ -35,6 +35,13 @@ impl Default for ArchiveLink {
     }
 }
 
+/// What happens to each of a replica's uploads of blocks, while its other requests succeed.
+#[derive(Clone, Copy, Debug)]
+pub enum UploadFault {
+    Refused,
+    Unanswered,
+}
+
 pub(super) struct SimulatedArchive {
     objects: Arc<InMemory>,
     store: Archive,
@@ -46,6 +53,7 @@ pub(super) struct SimulatedArchive {
     /// The last segment, which the oracle has checked.
     head: Option<Arc<Segment>>,
     pub links: BTreeMap<NodeId, ArchiveLink>,
+    upload_faults: BTreeMap<NodeId, UploadFault>,
     /// Changes each batch that a replica reads for a replay.
     modify_batch: fn(&mut ArchivedBatch),
 }
@@ -61,6 +69,7 @@ impl Default for SimulatedArchive {
             written_block_count: 0,
             head: None,
             links: BTreeMap::new(),
+            upload_faults: BTreeMap::new(),
             modify_batch: |_| {},
         }
     }
@@ -74,6 +83,10 @@ impl Cluster {
     pub fn set_archive_link(&mut self, node: NodeId, link: ArchiveLink) {
         tracing::info!(%node, ?link, "archive link");
         self.archive.links.insert(node, link);
+    }
+
+    pub fn set_upload_fault(&mut self, node: NodeId, fault: UploadFault) {
+        self.archive.upload_faults.insert(node, fault);
     }
 
     /// Makes replays read what a writer with a bug would have stored.
@@ -172,7 +185,12 @@ impl Cluster {
         start_count: u32,
         request: ArchiveRequest,
     ) {
-        let failure_ratio = self.get_archive_link(node).failure_ratio;
+        let is_upload = matches!(request, ArchiveRequest::WriteBlock { .. });
+        let failure_ratio = match self.archive.upload_faults.get(&node).filter(|_| is_upload) {
+            Some(UploadFault::Unanswered) => return,
+            Some(UploadFault::Refused) => 1.0,
+            None => self.get_archive_link(node).failure_ratio,
+        };
         let mut reply = request.build_failure(ArchiveError::Setup("injected failure".to_owned()));
         if !self.random.random_bool(failure_ratio) {
             let actual_reply = self.apply_archive_request(node, request);

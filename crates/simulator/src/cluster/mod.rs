@@ -36,7 +36,7 @@ use crate::network::Network;
 use crate::oracle::Oracle;
 use crate::scheduler::{Event, Scheduler};
 use crate::{Random, Topology, trace};
-pub use archive::ArchiveLink;
+pub use archive::{ArchiveLink, UploadFault};
 pub use backups::ClusterBackup;
 pub(crate) use capacity::compute_service_time;
 pub use capacity::{NodeLimits, Stutter};

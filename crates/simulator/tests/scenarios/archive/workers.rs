@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lanecast_protocol::{ArchiveJobMessage, LogIndex, NodeMessage, ReplicaMessage};
-use lanecast_simulator::{Delivery, Envelope, NodeLimits};
+use lanecast_simulator::{Delivery, Envelope, NodeLimits, UploadFault};
 
 use super::faults::{list_first_indexes, measure_archive_lag};
 use super::*;
@@ -135,6 +135,17 @@ fn full_replica_takes_over_when_all_workers_are_down() {
     cluster.run_for(Duration::from_secs(15));
     assert_archive_lag(&mut cluster, 5);
     wait_until_trimmed(&mut cluster);
+}
+
+#[test]
+fn full_replica_uploads_while_the_uploads_of_all_workers_fail_or_hang() {
+    for fault in [UploadFault::Refused, UploadFault::Unanswered] {
+        let (mut cluster, _, workers) = start_divided_cluster(Load::default());
+        workers.iter().for_each(|&worker| cluster.set_upload_fault(worker, fault));
+        let lag = measure_archive_lag(&mut cluster, 12);
+        assert!(lag <= Duration::from_secs(10), "fault={fault:?} lag={lag:?}");
+        assert_archive_lag(&mut cluster, 20);
+    }
 }
 
 #[test]
