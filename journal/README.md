@@ -203,6 +203,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Leaders change without end on a starved fleet of five members](bug-full-size-churn.md)
 - [One damaged page on each member lost a lane's trimmed IDs](bug-id-index-is-never-scrubbed.md)
 - [A crash beside a member that catches up](bug-lagging-voter-delays-failover.md)
+- [A replica on a link that barely exceeds the stream](laggard-on-a-tight-link.md)
 - [A 0.4.0 command pays without claims after the upgrade](bug-previous-client-pays-without-claims.md)
 - [A second disk fault during a catch-up stops a lane](bug-second-disk-fault-stops-lane.md)
 - [`peak.toml` stalls for seconds without a fault](bug-stalls-at-peak-load.md)

@@ -39,4 +39,6 @@ In the last row, unlimited links give 41 to 48 ms in three runs. Links of half t
 
 - **Replicas whose links carry only 1.75 times the stream lag more,** because they now move lanes where they used to wait. Seconds behind a slow peer were judged worse than that.
 - A later build of the last row had 77 and **195** ms with its first two seeds. The expected failure therefore stays, and searches up to 48 seeds. While the root is the slow one, all its consumers are late at once and no forwarder holds the entries.
+- On `ecea0219`, 47 of the seeds 1 to 48 had 64 to 139 ms, and seed 41 had 254. The test now searches up to 192 seeds, so that a change of timing does not hide the bug.
+  [Fewer trials while most lanes lag](laggard-on-a-tight-link.md) changed nothing here.
 - Not built: a forwarder can see its own congestion, as the bytes that it has sent and that its consumers' requests do not yet confirm. It could then decline probes, which would also stop the gathering.

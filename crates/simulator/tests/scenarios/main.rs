@@ -29,6 +29,7 @@ mod full_disks;
 mod gateway_changes;
 mod gateway_failover;
 mod installation;
+mod laggards;
 mod large_cluster;
 mod latency;
 mod leader_stability;
