@@ -17,6 +17,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [A move ends before a common voter is replaced](move-before-replacement.md)
 - [Followers relay requests across a cut](forward-relay.md)
 - [One spare rate per lane node](egress-budget.md)
+- [A voter confirms new entries before it has its backlog](deferred-backlogs.md)
 - [A starved member's capacity goes to the lanes that wait for it](append-limits.md)
 - [Catching up a member after trimming](member-installation.md)
 - [A commit time for each position](commit-time.md)
@@ -202,8 +203,8 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [A flood raises the other banks' latency for as long as it lasts](bug-flood-raises-latency.md)
 - [Leaders change without end on a starved fleet of five members](bug-full-size-churn.md)
 - [One damaged page on each member lost a lane's trimmed IDs](bug-id-index-is-never-scrubbed.md)
-- [A crash beside a member that catches up](bug-lagging-voter-delays-failover.md)
 - [A replica on a link that barely exceeds the stream](laggard-on-a-tight-link.md)
+- [Moves stop a lane whose majority runs](bugs/moves-that-stop-a-lane.md)
 - [A 0.4.0 command pays without claims after the upgrade](bug-previous-client-pays-without-claims.md)
 - [A second disk fault during a catch-up stops a lane](bug-second-disk-fault-stops-lane.md)
 - [`peak.toml` stalls for seconds without a fault](bug-stalls-at-peak-load.md)
@@ -242,6 +243,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [The archive fell behind at the peak rate](bugs/archive-lags-at-peak.md)
 - [Workers whose uploads failed or hung stopped the archive](bugs/failing-workers-stop-archive.md)
 - [The shards of a tail failed over one after another](bugs/shards-fail-over-in-turn.md)
+- [A crash beside a member that catches up](bug-lagging-voter-delays-failover.md)
 - [A subscription stayed on a replica that fell behind](bugs/subscription-stays-on-lagging-replica.md)
 - [A following tail exited while the whole order was stalled](bugs/tail-exits-in-stalled-order.md)
 - [Tests expected statuses that a change of leader alters](bugs/tests-expect-no-resend.md)

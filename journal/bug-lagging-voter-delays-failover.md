@@ -1,4 +1,7 @@
-# Partly open: a crash beside a member that catches up
+# A crash beside a member that catches up
+
+**Closed** from cluster version 4 on, by [deferred backlogs](deferred-backlogs.md). Its tests are `crash_beside_a_voter_whose_disk_needs_seconds_for_its_backlog_delays_no_delivery`,
+`crash_beside_a_member_that_has_long_been_starved_delays_no_delivery` and those in `scenarios/holes.rs`. The rest of this page describes the earlier, partial fix.
 
 **Found by** a model checking the clients' record under faults.
 

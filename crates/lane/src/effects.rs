@@ -64,6 +64,8 @@ pub struct DiskRead {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Consumer {
     Follower(NodeId),
+    /// The hole of a follower.
+    Backlog(NodeId),
     Feed(StreamKey),
 }
 

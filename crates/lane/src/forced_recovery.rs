@@ -21,7 +21,8 @@ use crate::disk_check::{DiskOrigin, is_node_majority, skip_elections};
 
 /// Returns the records that make `member` the only voter, in a term after `known_term` and its own.
 fn build_forced_records(member: &Member, known_term: Term) -> [WalRecord; 2] {
-    let (lane, id, last) = (member.get_lane(), member.get_id(), member.get_log().get_last());
+    let (lane, id) = (member.get_lane(), member.get_id());
+    let last = member.get_contiguous_log().get_last();
     let term = skip_elections(known_term.max(member.get_term()), id.node);
     let entry = Entry::new(lane, term, last.id, last.round, None, Batch::default());
     [WalRecord::Term { lane, term }, WalRecord::Entry(entry.with_voters(vec![id]))]
@@ -255,11 +256,14 @@ impl LaneRecovery {
     }
 
     /// Fails if the ID index has a batch that the log of `member` lacks. It would answer for the IDs of that
-    /// batch, and skip those of the batch that takes its index.
+    /// batch, and skip those of the batch that takes its index. Also fails if that log has a hole.
     fn check_id_index(&self, member: &Member) -> Result<(), (NodeId, Conflict)> {
-        let index = self.lanes[member.get_lane().to_index()].1.get_recovered_index();
-        let last_index = member.get_log().get_last().id.index;
-        match index <= last_index {
+        let index = match member.has_fragments() {
+            true => member.get_log().get_commit_index(),
+            false => self.lanes[member.get_lane().to_index()].1.get_recovered_index(),
+        };
+        let last_index = member.get_contiguous_log().get_last().id.index;
+        match index <= last_index && !member.has_fragments() {
             true => Ok(()),
             false => Err((member.get_id().node, Conflict::CommittedEntry { index, last_index })),
         }

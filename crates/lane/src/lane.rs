@@ -1,5 +1,6 @@
 //! One lane on one node: connects its consensus member to timers, admission and the ID index.
 
+mod backlog;
 mod leadership;
 mod membership;
 mod output;
@@ -41,6 +42,8 @@ pub struct Lane {
     /// The term and round of the last mark sent to the aggregators.
     reported_mark: (Term, Round),
     unsynced_bytes: usize,
+    /// What the fragments have gained since their last merge.
+    fragment_growth_bytes: usize,
     /// What the last heartbeat has stated.
     leader_commit_index: LogIndex,
     /// The fields that no other state implies.
@@ -77,6 +80,7 @@ impl Lane {
             was_deposed: false,
             reported_mark: Default::default(),
             unsynced_bytes: 0,
+            fragment_growth_bytes: 0,
             leader_commit_index: LogIndex(0),
             measurements: MemberMeasurements::default(),
         };
@@ -96,9 +100,8 @@ impl Lane {
     /// Returns whether the last leader had more backlog for this member than a vote should carry.
     /// An election does not change that.
     pub fn is_catching_up(&self) -> bool {
-        !self.is_dormant()
-            && self.member.get_log().estimate_backlog_bytes(self.leader_commit_index)
-                > MESSAGE_ENTRY_BYTES
+        let backlog_bytes = self.member.get_log().estimate_backlog_bytes(self.leader_commit_index);
+        !self.is_dormant() && (backlog_bytes > MESSAGE_ENTRY_BYTES || self.member.has_fragments())
     }
 
     /// Copies the IDs that this member lacks.
@@ -127,10 +130,16 @@ impl Lane {
                     self.leader_commit_index = commit_index;
                 }
             }
-            ConsensusMessage::Append { term, .. } | ConsensusMessage::Install { term, .. } => {
+            ConsensusMessage::Append { term, .. }
+            | ConsensusMessage::Install { term, .. }
+            | ConsensusMessage::FragmentOffer { term, .. }
+            | ConsensusMessage::Backlog { term, .. } => {
                 self.liveness.record_leader_contact(term, &context.peers);
             }
-            ConsensusMessage::Synced { term, index } if term == self.member.get_term() => {
+            ConsensusMessage::Synced { term, index }
+            | ConsensusMessage::FragmentSynced { term, index, .. }
+                if term == self.member.get_term() =>
+            {
                 if let Some(Leadership { replication, .. }) = &mut self.leadership {
                     replication.record_readiness(source, index, readiness, &self.member);
                 }
@@ -162,12 +171,20 @@ impl Lane {
             }
             _ => {}
         }
-        if matches!(message, ConsensusMessage::Append { .. })
-            && (is_id_queue_full || self.unsynced_bytes > context.limits.unsynced_bytes)
-        {
-            return;
+        let limits = context.limits;
+        let is_behind = is_id_queue_full || self.unsynced_bytes > limits.unsynced_bytes;
+        let is_dropped = match &message {
+            // The leader stops at `fragment_bytes`, unless it has yet to get a reply.
+            ConsensusMessage::Append { entries, .. } => {
+                let bytes_max = limits.fragment_bytes + limits.unsynced_bytes;
+                is_behind || !entries.is_empty() && self.member.count_fragment_bytes() > bytes_max
+            }
+            ConsensusMessage::Backlog { .. } => is_behind,
+            _ => false,
+        };
+        if !is_dropped {
+            self.member.handle_message(source, message, &mut self.output);
         }
-        self.member.handle_message(source, message, &mut self.output);
     }
 
     /// Applies what the disk check found, and starts the timers.
@@ -204,13 +221,17 @@ impl Lane {
     }
 
     pub fn handle_trimmed(&mut self, first_index: LogIndex) {
-        self.member.set_first_index(first_index.max(self.member.get_log().get_first_index()));
+        let known_index = self.member.get_contiguous_log().get_first_index();
+        self.member.set_first_index(first_index.max(known_index));
     }
 
     pub fn handle_trimmed_read(&mut self, consumer: Consumer, base: &LaneCheckpoint) {
         self.handle_trimmed(base.point.id.index.next());
-        if let Consumer::Follower(node) = consumer {
-            self.member.handle_trimmed_read(node, base, &mut self.output);
+        let (member, output) = (&mut self.member, &mut self.output);
+        match consumer {
+            Consumer::Follower(node) => member.handle_trimmed_read(node, base, output),
+            Consumer::Backlog(node) => member.handle_trimmed_backlog_read(node, base, output),
+            Consumer::Feed(_) => {}
         }
     }
 
@@ -256,7 +277,7 @@ impl Lane {
         node_health: NodeHealth,
         disk_voter_status: VoterStatus,
     ) -> MemberStatus {
-        let log = self.member.get_log();
+        let log = self.member.get_contiguous_log();
         let lacks_peer_log = self.member.is_leaderless()
             && !self.is_dormant()
             && self.peer_bound.is_some_and(|bound| bound.log_end > log.get_last().to_log_end());

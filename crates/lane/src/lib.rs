@@ -7,6 +7,7 @@
 
 mod admission;
 mod append_pacer;
+mod backlog_window;
 mod catch_up;
 mod clock_sync;
 mod commit_window;

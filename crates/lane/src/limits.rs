@@ -12,6 +12,8 @@ pub const PENDING_BATCH_COUNT_MAX: usize = 1024;
 pub const ID_QUEUE_BYTES_MAX: usize = 128 << 20;
 /// The most messages that wait for the next tick, which never comes if the clock has stopped.
 pub const DEFERRED_MESSAGE_COUNT_MAX: usize = 4096;
+/// The memory that the lanes of a node divide for their fragments.
+const FRAGMENT_BYTES_MAX: usize = 1 << 30;
 
 #[derive(Clone, Copy, Debug)]
 pub struct LaneLimits {
@@ -26,11 +28,17 @@ pub struct LaneLimits {
     /// The batches after the low watermark, whose headers and slots all roles retain. From this
     /// count on, new IDs are refused as `busy`.
     pub header_count: usize,
+    /// The bytes of a follower's fragments, from which on its leader sends it only its backlog. All nodes have the
+    /// same value.
+    pub fragment_bytes: usize,
 }
 
 impl LaneLimits {
     pub fn new(config: &ClusterConfig, node: NodeId) -> LaneLimits {
-        let lane_count = config.lanes.iter().filter(|lane| lane.members.contains(&node)).count();
+        let count_lanes =
+            |node| config.lanes.iter().filter(|lane| lane.members.contains(&node)).count();
+        let lane_count = count_lanes(node);
+        let lane_count_max = config.nodes.iter().map(|node| count_lanes(node.id)).fold(1, Ord::max);
         let window_bytes = ((256 << 20) / config.lanes.len()).clamp(BATCH_BYTES_MAX, 64 << 20);
         LaneLimits {
             window_bytes,
@@ -38,6 +46,7 @@ impl LaneLimits {
             unsynced_bytes: 2 * window_bytes,
             cache_bytes: ((config.settings.log_cache_mib as usize) << 20) / lane_count.max(1),
             header_count: ((1 << 21) / config.lanes.len()).clamp(1 << 12, 1 << 15),
+            fragment_bytes: (FRAGMENT_BYTES_MAX / lane_count_max).max(window_bytes),
         }
     }
 }

@@ -123,7 +123,9 @@ impl MaintenanceScheduler {
                 effects.maintenance = Some(Maintenance { checkpoint, trim_limits, scrub_bytes });
             }
         }
-        if self.pending.is_none() && now >= self.next_checkpoint {
+        // A checkpoint would replace the records of the fragments.
+        let has_fragments = members.clone().any(Member::has_fragments);
+        if self.pending.is_none() && now >= self.next_checkpoint && !has_fragments {
             self.next_checkpoint = now + self.checkpoint_interval;
             let checkpoint = build_checkpoint(&node, members.clone());
             self.pending = Some(PendingCheckpoint { checkpoint, are_ids_durable: false });

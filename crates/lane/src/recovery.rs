@@ -81,13 +81,17 @@ impl LaneRecovery {
     /// their completions.
     pub fn restore_record(&mut self, record: WalRecord, id_commands: &mut Vec<IdCommand>) {
         let lane = match record {
-            WalRecord::Term { lane, .. } | WalRecord::LaneNonce { lane, .. } => lane,
+            WalRecord::Term { lane, .. }
+            | WalRecord::LaneNonce { lane, .. }
+            | WalRecord::FragmentsEnd { lane } => lane,
             WalRecord::ForgottenTerm { lane, term } => {
                 self.forgotten_terms.insert(lane, term);
                 lane
             }
-            WalRecord::Entry(ref entry) => entry.lane,
-            WalRecord::Checkpoint(ref checkpoint) => checkpoint.lane,
+            WalRecord::Entry(ref entry) | WalRecord::FragmentEntry(ref entry) => entry.lane,
+            WalRecord::Checkpoint(ref checkpoint) | WalRecord::FragmentStart(ref checkpoint) => {
+                checkpoint.lane
+            }
             WalRecord::Identity { incarnation, directory_fingerprint } => {
                 self.synced_records.incarnation = incarnation;
                 self.recorded_fingerprint = Some(directory_fingerprint);
@@ -160,7 +164,10 @@ impl LaneRecovery {
         self.unindexed_lanes.take(&lane)?;
         *id_tracker = IdTracker::new(indexed_through);
         base.inspect(|base| id_tracker.handle_checkpoint(base, id_commands));
-        Some(first_index.max(indexed_through.next())..=member.get_log().get_commit_index())
+        Some(
+            first_index.max(indexed_through.next())
+                ..=member.get_contiguous_log().get_commit_index(),
+        )
     }
 
     /// Treat `id_commands` as those of [`LaneRecovery::restore_record`].

@@ -38,6 +38,8 @@ const CAUGHT_UP_EXCESS: Duration = Duration::from_millis(200);
 struct MemberRecord {
     node: NodeId,
     synced_index: LogIndex,
+    /// How far a follower with fragments has synced its backlog.
+    backlog_index: Option<LogIndex>,
     round_trip: Duration,
     /// What the follower stated with its highest synced index.
     readiness: Readiness,
@@ -121,6 +123,7 @@ impl ReplicationMonitor {
                 self.records.push(MemberRecord {
                     node,
                     synced_index: LogIndex(0),
+                    backlog_index: None,
                     round_trip: Duration::ZERO,
                     readiness: Readiness::CopyingIds,
                     timer: QueueTimer::default(),
@@ -134,10 +137,15 @@ impl ReplicationMonitor {
             let follower = member.find_follower(record.node);
             let own_index = member.get_log().get_synced_index();
             let synced_index = follower.map_or(own_index, |follower| follower.synced_index);
-            if synced_index > record.synced_index || synced_index == last_index {
+            let backlog = follower.and_then(|follower| follower.backlog.as_ref());
+            let backlog_index = backlog.map(|backlog| backlog.synced_index);
+            if synced_index > record.synced_index
+                || synced_index == last_index
+                || backlog_index > record.backlog_index
+            {
                 record.advanced_at = time;
             }
-            record.synced_index = synced_index;
+            (record.synced_index, record.backlog_index) = (synced_index, backlog_index);
             record.round_trip = context.get_round_trip_to(record.node);
             record.timer.record_progress(time, last_index.0, synced_index.0);
             if time.duration_since(record.advanced_at.max(record.probed_at)) >= PROBE_INTERVAL {
@@ -323,8 +331,10 @@ impl ReplicationMonitor {
     }
 
     fn has_caught_up(&self, node: NodeId, synced_index: LogIndex, end_index: LogIndex) -> bool {
-        let round_trip = self.find_record(node).map_or(Duration::ZERO, |record| record.round_trip);
+        let record = self.find_record(node);
+        let round_trip = record.map_or(Duration::ZERO, |record| record.round_trip);
         synced_index > LogIndex(0)
+            && record.is_none_or(|record| record.backlog_index.is_none())
             && estimate_lag(synced_index, end_index, self.round_duration)
                 <= compute_caught_up_lag(round_trip)
     }

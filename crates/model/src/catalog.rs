@@ -1,5 +1,6 @@
 //! The configurations that are checked. Each one concentrates its budget on one concern.
 
+mod holes;
 mod moves;
 mod rollbacks;
 
@@ -28,6 +29,7 @@ const DEFAULT: Configuration = Configuration {
     has_term_replies: false,
     has_pre_vote_messages: false,
     keeps_all_marks: true,
+    checks_majorities: false,
     rewind_count_max: 1,
     leader_count_max: 4,
     expected_events: &[],
@@ -47,6 +49,7 @@ const ZERO: Budget = Budget {
     disk_swaps: 0,
     old_copies: 0,
     trims: 0,
+    fragment_offers: 0,
 };
 const ASYNCHRONOUS: NodeOptions = NodeOptions { has_asynchronous_sync: true, ..DEFAULT.options };
 const EVICTING: NodeOptions = NodeOptions { has_commit_notices: true, ..DEFAULT.options };
@@ -60,6 +63,7 @@ pub fn list_configurations() -> Vec<Configuration> {
         INSTALLATION,
         FIVE_MEMBER,
         SIMULATION,
+        holes::HOLES,
         moves::MOVES,
         rollbacks::ROLLBACKS,
     ]

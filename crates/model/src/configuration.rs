@@ -26,6 +26,7 @@ pub struct Budget {
     pub old_copies: u8,
     /// Only leaders trim, since only they read their log. Requires `has_commit_notices`.
     pub trims: u8,
+    pub fragment_offers: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,6 +41,8 @@ pub(crate) enum Start {
     JointConfiguration,
     /// As `JointConfiguration`, but the addition lists each voter once, as in a log of release 0.2.0.
     SurplusVoter,
+    /// As `Leader`; then the others have committed a batch, and the last node has started a fragment after it.
+    Hole,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -79,6 +82,8 @@ pub struct Configuration {
     pub(crate) has_pre_vote_messages: bool,
     /// Whether learners may receive any mark ever published, or only each member's latest.
     pub(crate) keeps_all_marks: bool,
+    /// Whether each step runs [`crate::majorities::check_majorities`].
+    pub(crate) checks_majorities: bool,
     /// Per leader and follower.
     pub(crate) rewind_count_max: u32,
     /// No message is delivered once more terms than this have been won.

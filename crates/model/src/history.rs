@@ -39,6 +39,10 @@ pub enum Violation {
     RepeatedTerm,
     /// An assertion in `Member` failed, or its synced index is ahead of its disk.
     Panic,
+    /// No majority of the disks stores a committed entry.
+    MissingCopy,
+    /// A majority in which a log has a hole elects no leader.
+    UnelectableMajority,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +84,13 @@ pub enum Event {
     CommonVotersCommitted,
     /// A node that is not an initial member is elected.
     NewNodeElected,
+    /// An entry commits that no majority has in a contiguous log.
+    CommittedByFragment,
+    SecondFragmentStarted,
+    FragmentEntryOverwritten,
+    /// A candidate adopts entries from a voter's fragment.
+    FragmentAdopted,
+    FragmentsMerged,
 }
 
 /// The events of the transition that led to a state.

@@ -7,6 +7,7 @@ mod configuration;
 mod hashed;
 mod history;
 mod learner;
+mod majorities;
 mod model;
 mod node;
 mod rollback;

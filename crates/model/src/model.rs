@@ -7,6 +7,7 @@ use crate::chooser::ProgressChooser;
 use crate::configuration::{Budget, Configuration, Search, Start};
 use crate::hashed::Hashed;
 use crate::history::{Event, EventSet, Violation};
+use crate::majorities::check_majorities;
 use crate::node::{Input, compute_transition};
 use crate::rollback::RollbackCheck;
 use crate::state::{DiskState, State};
@@ -110,7 +111,7 @@ impl Model for Configuration {
             let addition = match self.start {
                 Start::JointConfiguration => Some(Input::Promote(NodeId(self.member_count))),
                 Start::SurplusVoter => Some(Input::AddUnweighted(NodeId(self.member_count))),
-                Start::Empty | Start::Leader | Start::Learner => None,
+                Start::Empty | Start::Leader | Start::Learner | Start::Hole => None,
             };
             if let Some(addition) = addition {
                 self.apply_input(&mut state, NodeId(0), &addition);
@@ -125,6 +126,17 @@ impl Model for Configuration {
             self.apply_input(&mut state, NodeId(0), &Input::Probe(node));
             self.run_until_quiescent(&mut state);
             state.network.clear();
+        }
+        if self.start == Start::Hole {
+            let node = NodeId(self.member_count - 1);
+            self.apply_input(&mut state, NodeId(0), &Input::AppendBatch);
+            state.network.retain(|envelope| envelope.destination != node);
+            self.run_until_quiescent(&mut state);
+            state.network.clear();
+            self.apply_input(&mut state, NodeId(0), &Input::OfferFragment(node));
+            let offer = Input::Deliver(state.network.remove(0));
+            self.apply_input(&mut state, node, &offer);
+            assert!(state.get_node(node).member.has_fragments(), "node={node} has no hole");
         }
         if let Some(node) = self.faulty_disk.filter(|_| self.budget.old_copies > 0) {
             state.disk = DiskState::HasSpare(Hashed::new(state.get_node(node).copy_disk()));
@@ -207,8 +219,15 @@ impl Model for Configuration {
                 ),
             )*}};
         }
-        let mut properties =
-            forbid!(Divergence, LostEntry, WrongLearnerOutput, RepeatedTerm, Panic);
+        let mut properties = forbid!(
+            Divergence,
+            LostEntry,
+            WrongLearnerOutput,
+            RepeatedTerm,
+            Panic,
+            MissingCopy,
+            UnelectableMajority
+        );
         properties.extend(self.expected_events.iter().map(expect!(
             SkipBeatsBatch,
             BatchBeatsSkip,
@@ -230,7 +249,12 @@ impl Model for Configuration {
             SecondMoveCompleted,
             JointConfigurationUnweighted,
             CommonVotersCommitted,
-            NewNodeElected
+            NewNodeElected,
+            CommittedByFragment,
+            SecondFragmentStarted,
+            FragmentEntryOverwritten,
+            FragmentAdopted,
+            FragmentsMerged
         )));
         properties
     }
@@ -251,6 +275,9 @@ impl Configuration {
         if self.second_faulty_disk.or(self.faulty_disk) == Some(id) {
             emit(Input::Wipe(Incarnation(u64::from(state.budget.wipes))));
         }
+        if node.member.has_fragments() {
+            emit(Input::MergeFragments);
+        }
         if node.member.is_leader() {
             self.member_lists.iter().for_each(|members| emit(Input::SetMembers(members)));
             emit(Input::Trim);
@@ -262,6 +289,7 @@ impl Configuration {
             for peer in self.iter_nodes().filter(|&peer| peer != id) {
                 emit(Input::Transfer(peer));
                 emit(Input::Probe(peer));
+                emit(Input::OfferFragment(peer));
                 emit(Input::Promote(peer));
             }
         } else if !node.member.is_leaderless() {
@@ -303,6 +331,9 @@ impl Configuration {
         let (node, effects) = &*transition;
         state.violation =
             state.violation.or(state.record_step(node, effects, self.keeps_all_marks).err());
+        if self.checks_majorities {
+            state.violation = state.violation.or_else(|| check_majorities(state).err());
+        }
         let mut network = std::mem::take(&mut state.network);
         for envelope in &effects.messages {
             envelope.insert_into(&mut network);
@@ -344,7 +375,11 @@ impl Budget {
             Action::RestoreCopy(_) => &mut self.old_copies,
             Action::AnswerProbe(_) | Action::EnterFence(_) => return Some(self),
             Action::Step(_, input) => match input {
-                Input::Deliver(_) | Input::Sync | Input::Renew(_) | Input::AdoptBound(..) => {
+                Input::Deliver(_)
+                | Input::Sync
+                | Input::MergeFragments
+                | Input::Renew(_)
+                | Input::AdoptBound(..) => {
                     return Some(self);
                 }
                 Input::AppendBatch => &mut self.batches,
@@ -352,6 +387,7 @@ impl Budget {
                 Input::Promote(_) | Input::AddUnweighted(_) => &mut self.promotion_steps,
                 Input::SetMembers(_) => &mut self.revisions,
                 Input::Trim => &mut self.trims,
+                Input::OfferFragment(_) => &mut self.fragment_offers,
                 Input::Probe(_) => &mut self.probes,
                 Input::Suspect => &mut self.suspicions,
                 Input::StartPreVote | Input::Campaign(_) => &mut self.campaigns,

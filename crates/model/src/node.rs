@@ -5,7 +5,7 @@ use std::collections::{HashMap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
-use lanecast_lane::consensus::{Member, MemberOutput, NewEntry, SyncToken};
+use lanecast_lane::consensus::{Log, Member, MemberOutput, NewEntry, SyncToken};
 use lanecast_protocol::{
     Batch, ClientId, ConsensusMessage, Incarnation, LaneCheckpoint, LaneId, LogEnd, LogIndex,
     MarkReport, MemberId, NodeId, Progress, Round, Term, Transaction, WalRecord,
@@ -20,8 +20,10 @@ pub struct Envelope {
     pub sender: MemberId,
     pub destination: NodeId,
     pub message: ConsensusMessage,
-    /// For the checks only: the log that the checkpoint of an `Install` replaces.
+    /// For the checks only: the log that the checkpoint of an `Install` or a `FragmentOffer` stands for.
     pub trimmed_log: Vec<EntrySummary>,
+    /// For the checks only: whether the sender had fragments.
+    pub has_fragments: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -49,6 +51,9 @@ pub enum Input {
     /// Adopts a cluster file, older or newer, with these members.
     SetMembers(&'static [NodeId]),
     Probe(NodeId),
+    OfferFragment(NodeId),
+    /// Copies one committed entry of a fragment, and after the last one all others.
+    MergeFragments,
     Suspect,
     StartPreVote,
     /// Starts a pre-vote that all peers grant at once, reporting this term.
@@ -73,8 +78,10 @@ pub struct Node {
     /// The member that a replay of the synced records yields.
     pub durable: Member,
     writes: VecDeque<(Vec<WalRecord>, SyncToken)>,
-    /// The member's whole log, evicted entries included.
+    /// The member's whole log, evicted entries and holes included.
     pub log: Vec<EntrySummary>,
+    /// Its contiguous log, while it has fragments.
+    contiguous_log: Option<Vec<EntrySummary>>,
     /// Where the log on disk starts, if it has been trimmed or installed.
     checkpoint: Option<LaneCheckpoint>,
     /// For the checks only: the longest log that a checkpoint has replaced on this node.
@@ -135,6 +142,7 @@ impl Node {
             durable,
             writes,
             log,
+            contiguous_log: None,
             checkpoint: None,
             trimmed_log,
             options,
@@ -143,10 +151,56 @@ impl Node {
 
     /// Returns this node as it restarts from its synced records.
     pub fn copy_disk(&self) -> Node {
-        let entries = self.durable.get_log().iter_after(LogIndex(0)).map(EntrySummary::new);
-        let base = self.durable.get_log().get_last().id.index.0 as usize - entries.clone().count();
-        let log = self.trimmed_log[..base].iter().copied().chain(entries).collect();
-        Node { member: self.durable.clone(), writes: VecDeque::new(), log, ..self.clone() }
+        let summarize_log = |log: &Log| {
+            let entries = log.iter_after(LogIndex(0)).map(EntrySummary::new);
+            let trimmed_log = &self.trimmed_log[..log.get_base().id.index.0 as usize];
+            trimmed_log.iter().copied().chain(entries).collect()
+        };
+        let member = self.durable.clone();
+        let log = summarize_log(member.get_log());
+        let contiguous_log =
+            member.has_fragments().then(|| summarize_log(member.get_contiguous_log()));
+        Node { member, writes: VecDeque::new(), log, contiguous_log, ..self.clone() }
+    }
+
+    pub fn get_contiguous_log(&self) -> &[EntrySummary] {
+        self.contiguous_log.as_ref().unwrap_or(&self.log)
+    }
+
+    /// Applies `record` to the summaries of the member's logs.
+    fn summarize_record(&mut self, record: &WalRecord, events: &mut EventSet) {
+        let contiguous_log = self.contiguous_log.as_mut().unwrap_or(&mut self.log);
+        let get_trimmed_log = |checkpoint: &LaneCheckpoint| {
+            self.trimmed_log[..checkpoint.point.id.index.0 as usize].to_vec()
+        };
+        match record {
+            WalRecord::Entry(entry) => {
+                contiguous_log.truncate(entry.index.0 as usize - 1);
+                contiguous_log.push(EntrySummary::new(entry));
+            }
+            WalRecord::Checkpoint(checkpoint) => {
+                let old_log = std::mem::replace(contiguous_log, get_trimmed_log(checkpoint));
+                events.insert_if(Event::CheckpointInstalled, true);
+                let is_overwritten = !is_consistent(&old_log, contiguous_log);
+                events.insert_if(Event::CheckpointOverwroteEntry, is_overwritten);
+            }
+            WalRecord::FragmentStart(checkpoint) => {
+                let old_log = std::mem::replace(&mut self.log, get_trimmed_log(checkpoint));
+                events.insert_if(Event::SecondFragmentStarted, self.contiguous_log.is_some());
+                self.contiguous_log.get_or_insert(old_log);
+            }
+            WalRecord::FragmentEntry(entry) => {
+                let length = entry.index.0 as usize - 1;
+                events.insert_if(Event::FragmentEntryOverwritten, length < self.log.len());
+                self.log.truncate(length);
+                self.log.push(EntrySummary::new(entry));
+            }
+            WalRecord::FragmentsEnd { .. } => {
+                events.insert_if(Event::FragmentsMerged, true);
+                self.log = self.contiguous_log.take().expect("the member had fragments");
+            }
+            _ => {}
+        }
     }
 
     fn store_record(&mut self, record: WalRecord) {
@@ -171,15 +225,13 @@ impl Node {
         effects: &mut Effects,
     ) {
         self.member.handle_message(envelope.sender, envelope.message.clone(), output);
-        if output.records.iter().any(|record| matches!(record, WalRecord::Checkpoint(_))) {
-            effects.events.insert_if(Event::CheckpointInstalled, true);
-            let is_overwritten = !is_consistent(&self.log, &envelope.trimmed_log);
-            effects.events.insert_if(Event::CheckpointOverwroteEntry, is_overwritten);
-            self.log.clone_from(&envelope.trimmed_log);
-            if self.log.len() > self.trimmed_log.len() {
-                self.trimmed_log.clone_from(&self.log);
-            }
+        let has_checkpoint = (output.records.iter())
+            .any(|record| matches!(record, WalRecord::Checkpoint(_) | WalRecord::FragmentStart(_)));
+        if has_checkpoint && envelope.trimmed_log.len() > self.trimmed_log.len() {
+            self.trimmed_log.clone_from(&envelope.trimmed_log);
         }
+        let has_entry = output.records.iter().any(|record| record.as_entry().is_some());
+        effects.events.insert_if(Event::FragmentAdopted, has_entry && envelope.has_fragments);
     }
 
     /// Returns whether the next step for a learner adds it, and the log has no entry after its first reply.
@@ -196,6 +248,11 @@ impl Node {
         self.writes.iter().map(|(records, _)| records.len()).sum()
     }
 
+    /// Returns the part of the contiguous log that the member considers committed.
+    pub fn get_contiguous_committed_log(&self) -> &[EntrySummary] {
+        &self.get_contiguous_log()[..self.member.get_contiguous_log().get_commit_index().0 as usize]
+    }
+
     pub fn get_committed_log(&self) -> &[EntrySummary] {
         &self.log[..self.member.get_log().get_commit_index().0 as usize]
     }
@@ -210,10 +267,20 @@ impl Node {
         }
         let synced_log = &self.log[..self.member.get_log().get_synced_index().0 as usize];
         let is_on_disk = |last: &EntrySummary| {
-            let log = self.durable.get_log();
-            log.contains(last.point.id) || last.point.id.index <= log.get_commit_index()
+            let mut logs = self.durable.iter_fragments().chain([self.durable.get_contiguous_log()]);
+            logs.any(|log| {
+                log.contains(last.point.id) || last.point.id.index <= log.get_commit_index()
+            })
         };
         assert!(synced_log.last().is_none_or(is_on_disk), "{synced_log:?} is not on disk");
+        let log = self.member.get_contiguous_log();
+        assert_eq!(self.get_contiguous_log().len() as u64, log.get_last().id.index.0);
+        let synced_log = &self.get_contiguous_log()[..log.get_synced_index().0 as usize];
+        let (disk_log, last) = (self.durable.get_contiguous_log(), synced_log.last());
+        let is_stored = last.is_none_or(|last| {
+            disk_log.contains(last.point.id) || last.point.id.index <= disk_log.get_commit_index()
+        });
+        assert!(is_stored, "{synced_log:?} is not in the contiguous log on disk");
     }
 
     fn call_member(&mut self, input: &Input, output: &mut MemberOutput, effects: &mut Effects) {
@@ -242,6 +309,8 @@ impl Node {
             }
             Input::SetMembers(members) => self.member.set_members(members.into(), Vec::new()),
             Input::Probe(node) => self.member.probe_follower(node, output),
+            Input::OfferFragment(node) => self.member.offer_fragment(node, output),
+            Input::MergeFragments => self.member.merge_fragments(1, output),
             Input::Suspect => {
                 self.member.suspect_leader(self.member.select_failover_successor(|_| false), output)
             }
@@ -329,23 +398,31 @@ impl Node {
     /// Sends all that the followers lack. Each read from the disk completes at once.
     fn send_appends(&mut self, output: &mut MemberOutput, effects: &mut Effects) {
         let mut reads = Vec::new();
-        self.member.send_appends(usize::MAX, output, |follower, first_index, last_index| {
-            let node = follower.node;
-            reads.push((node, first_index, last_index));
+        self.member.read_backlogs(|follower, first_index, last_index| {
+            reads.push((follower.node, first_index, last_index, true));
         });
-        for &(node, first_index, last_index) in &reads {
+        self.member.send_appends(usize::MAX, output, |follower, first_index, last_index| {
+            reads.push((follower.node, first_index, last_index, false));
+        });
+        for &(node, first_index, last_index, is_backlog) in &reads {
             if let Some(checkpoint) = self
                 .checkpoint
                 .as_ref()
                 .filter(|checkpoint| first_index <= checkpoint.point.id.index)
             {
-                self.member.handle_trimmed_read(node, checkpoint, output);
+                match is_backlog {
+                    true => self.member.handle_trimmed_backlog_read(node, checkpoint, output),
+                    false => self.member.handle_trimmed_read(node, checkpoint, output),
+                }
                 continue;
             }
             effects.events.insert_if(Event::EvictedEntrySent, true);
-            let entries = self.durable.get_log().iter_after(LogIndex(first_index.0 - 1));
+            let entries = self.durable.get_contiguous_log().iter_after(LogIndex(first_index.0 - 1));
             let entries = entries.take_while(|entry| entry.index <= last_index).cloned().collect();
-            self.member.handle_disk_read(node, entries, output);
+            match is_backlog {
+                true => self.member.handle_backlog_read(node, entries, output),
+                false => self.member.handle_disk_read(node, entries, output),
+            }
         }
         if !reads.is_empty() {
             self.send_appends(output, effects);
@@ -368,25 +445,24 @@ impl Node {
         }
         effects.events.insert_if(Event::EntryOverwritten, output.truncated_index.is_some());
         let sender = self.member.get_id();
+        let has_fragments = self.member.has_fragments();
         for (destination, message) in output.messages {
             let parts =
                 if self.options.splits_appends { split_append(message) } else { vec![message] };
             let envelopes = parts.into_iter().map(|message| {
                 let trimmed_log = match &message {
-                    ConsensusMessage::Install { checkpoint, .. } => {
+                    ConsensusMessage::Install { checkpoint, .. }
+                    | ConsensusMessage::FragmentOffer { checkpoint, .. } => {
                         self.log[..checkpoint.point.id.index.0 as usize].to_vec()
                     }
                     _ => Vec::new(),
                 };
-                Envelope { sender, destination, message, trimmed_log }
+                Envelope { sender, destination, message, trimmed_log, has_fragments }
             });
             effects.messages.extend(envelopes.map(Hashed::new));
         }
         for record in &output.records {
-            if let WalRecord::Entry(entry) = record {
-                self.log.truncate(entry.index.0 as usize - 1);
-                self.log.push(EntrySummary::new(entry));
-            }
+            self.summarize_record(record, &mut effects.events);
         }
         if !output.records.is_empty() {
             self.writes.push_back((output.records, self.member.create_sync_token()));
@@ -406,6 +482,9 @@ fn split_append(message: ConsensusMessage) -> Vec<ConsensusMessage> {
             .into_iter())
         .map(|entry| ConsensusMessage::Append { term, rewind_count, entries: vec![entry] })
         .collect(),
+        ConsensusMessage::Backlog { term, entries } => (entries.into_iter())
+            .map(|entry| ConsensusMessage::Backlog { term, entries: vec![entry] })
+            .collect(),
         _ => vec![message],
     }
 }

@@ -42,7 +42,13 @@ impl RollbackCheck {
         let message =
             ConsensusMessage::NewerTerm { term: self.fences[&destination], has_leader: false };
         let (sender, trimmed_log) = (member.get_id(), Vec::new());
-        Input::Deliver(Hashed::new(Envelope { sender, destination, message, trimmed_log }))
+        Input::Deliver(Hashed::new(Envelope {
+            sender,
+            destination,
+            message,
+            trimmed_log,
+            has_fragments: false,
+        }))
     }
 }
 

@@ -86,6 +86,7 @@ impl State {
             self.events.insert_if(Event::PromotionInterrupted, is_changing);
         }
         self.extend_history(node.get_committed_log())?;
+        self.extend_history(node.get_contiguous_committed_log())?;
         if !keeps_all_marks && let Some(new_mark) = effects.marks.last() {
             self.marks.retain(|mark| mark.source != new_mark.source);
         }
@@ -134,6 +135,11 @@ impl State {
         let is_common =
             |node: &Hashed<Node>| node.member.get_log().is_common_voter(node.member.get_id().node);
         events.insert_if(Event::CommonVotersCommitted, is_joint && holders.all(is_common));
+        let contiguous_holders =
+            (self.nodes.iter()).filter(|node| node.get_contiguous_log().contains(entry)).count();
+        let has_fragments = self.nodes.iter().any(|node| node.member.has_fragments());
+        let needs_fragment = has_fragments && contiguous_holders <= member_count / 2;
+        events.insert_if(Event::CommittedByFragment, needs_fragment);
         events.insert_if(Event::PromotionCompleted, is_complete);
         events.insert_if(Event::MoveCompleted, is_complete && move_count > 0);
         events.insert_if(Event::SecondMoveCompleted, is_complete && move_count > 1);
@@ -161,7 +167,8 @@ impl State {
             && self.budget.wipes + self.budget.disk_swaps + self.budget.old_copies > 0;
         let term_min = if is_replaceable { Term(0) } else { node.durable.get_term() };
         match envelope.message {
-            ConsensusMessage::Synced { term, .. } => is_leading(term),
+            ConsensusMessage::Synced { term, .. }
+            | ConsensusMessage::FragmentSynced { term, .. } => is_leading(term),
             ConsensusMessage::Rejected { term, rewind_count, .. } => {
                 is_leading(term) && rewind_count < configuration.rewind_count_max
             }
@@ -175,11 +182,13 @@ impl State {
             ConsensusMessage::Heartbeat { term, .. }
             | ConsensusMessage::Append { term, .. }
             | ConsensusMessage::Install { term, .. }
+            | ConsensusMessage::FragmentOffer { term, .. }
+            | ConsensusMessage::Backlog { term, .. }
             | ConsensusMessage::VoteRequest { term, .. } => {
                 configuration.has_term_replies || term >= term_min
             }
             ConsensusMessage::PreVote { request_term, .. } => request_term >= term_min,
-            ConsensusMessage::PreVoteRequest { .. } => true,
+            ConsensusMessage::PreVoteRequest { .. } | ConsensusMessage::HoleNotice { .. } => true,
             ConsensusMessage::CorruptEntry { .. } => false,
         }
     }

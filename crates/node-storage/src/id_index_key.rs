@@ -94,7 +94,7 @@ fn has_retained_batches(
     member: &Member,
     reader: &WalReader,
 ) -> Result<bool, StorageError> {
-    let (lane, log) = (member.get_lane(), member.get_log());
+    let (lane, log) = (member.get_lane(), member.get_contiguous_log());
     let mut index = reader.get_base(lane).map_or(LogIndex(0), |base| base.point.id.index).next();
     let last_index = id_store.get_indexed_through(lane).min(log.get_last().id.index);
     // The index purges as soon as a horizon commits, which the log records only in a later entry.

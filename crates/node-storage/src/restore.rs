@@ -117,6 +117,10 @@ impl<'a> BackupDirectory<'a> {
         Ok(BackupDirectory { node, options, storage, recovery })
     }
 
+    pub fn iter_members(&self) -> impl Iterator<Item = &Member> {
+        self.recovery.iter_members()
+    }
+
     fn open_generation_file(&self) -> GenerationFile {
         GenerationFile::new(self.options.disk.clone(), self.options.path)
     }
@@ -140,7 +144,7 @@ impl<'a> BackupDirectory<'a> {
         &self,
         member: &Member,
     ) -> Result<BTreeMap<LogIndex, Position>, StorageError> {
-        let (log, mut positions) = (member.get_log(), BTreeMap::new());
+        let (log, mut positions) = (member.get_contiguous_log(), BTreeMap::new());
         let mut headers =
             log.iter_headers(log.get_totals().low_watermark.round, log.get_last().round);
         let Some(header) = headers.next() else { return Ok(positions) };

@@ -271,11 +271,25 @@ pub enum WalRecord {
     Checkpoint(Box<LaneCheckpoint>),
     /// The node hosts `lane`, in which it is from here on its incarnation XOR `nonce`.
     LaneNonce { lane: LaneId, nonce: u64 },
+    /// Starts a fragment: a log that continues after the checkpoint, beside the lane's log and its earlier fragments.
+    FragmentStart(Box<LaneCheckpoint>),
+    /// Does what `Entry` does, in the lane's last fragment. It can only be replayed, not read by its index.
+    FragmentEntry(Entry),
+    /// Discards the fragments of `lane`.
+    FragmentsEnd { lane: LaneId },
+}
+
+impl WalRecord {
+    /// Returns the entry that the record holds, for the lane's log or for a fragment.
+    pub fn as_entry(&self) -> Option<&Entry> {
+        let (WalRecord::Entry(entry) | WalRecord::FragmentEntry(entry)) = self else { return None };
+        Some(entry)
+    }
 }
 
 impl Message for WalRecord {
     fn visit_stored_batches(&mut self, visit: &mut dyn FnMut(&mut StoredBatch)) {
-        if let WalRecord::Entry(entry) = self {
+        if let WalRecord::Entry(entry) | WalRecord::FragmentEntry(entry) = self {
             visit(&mut entry.batch);
         }
     }

@@ -222,8 +222,10 @@ fn are_of_lane(entries: &[Entry], lane: LaneId) -> bool {
 fn is_within_lane(message: &ConsensusMessage, lane: LaneId) -> bool {
     match message {
         ConsensusMessage::Append { entries, .. }
+        | ConsensusMessage::Backlog { entries, .. }
         | ConsensusMessage::Vote { suffix: entries, .. } => are_of_lane(entries, lane),
-        ConsensusMessage::Install { checkpoint, .. } => checkpoint.lane == lane,
+        ConsensusMessage::Install { checkpoint, .. }
+        | ConsensusMessage::FragmentOffer { checkpoint, .. } => checkpoint.lane == lane,
         _ => true,
     }
 }

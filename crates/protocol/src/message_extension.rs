@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterVersion, ForwardRoute, GatewayMessage, LaneMessage, NodeMessage, ReplicaMessage,
-    Response, Stage,
+    ClusterVersion, ConsensusMessage, ForwardRoute, GatewayMessage, LaneMessage, NodeMessage,
+    ReplicaMessage, Response, Stage,
 };
 
 /// The first version with extensions and relayed requests.
@@ -100,6 +100,13 @@ impl NodeMessage {
                             | LaneMessage::RelayedResults { .. }
                             | LaneMessage::RelayedQuery { .. }
                             | LaneMessage::RelayedQueryReply { .. }
+                            | LaneMessage::Consensus {
+                                message: ConsensusMessage::FragmentOffer { .. }
+                                    | ConsensusMessage::FragmentSynced { .. }
+                                    | ConsensusMessage::Backlog { .. }
+                                    | ConsensusMessage::HoleNotice { .. },
+                                ..
+                            }
                             | LaneMessage::AppendDemands(_)
                             | LaneMessage::AppendLimits(_)
                             | LaneMessage::ForwardQueue { .. }

@@ -110,6 +110,22 @@ pub enum ConsensusMessage {
     Install { term: Term, checkpoint: Box<LaneCheckpoint> },
     /// The reply to an append or vote whose entry at `index` did not match its content checksum.
     CorruptEntry { index: LogIndex },
+    /// From the leader, since version 4: the follower may confirm the entries after the committed `checkpoint`
+    /// before it has the earlier ones.
+    FragmentOffer { term: Term, checkpoint: Box<LaneCheckpoint> },
+    /// In place of `Synced`, from a follower that has accepted such an offer. Its log has no hole through the
+    /// committed `contiguous_index`. It needs a `Backlog` through `hole_end_index`, or none if that is 0.
+    FragmentSynced {
+        term: Term,
+        index: LogIndex,
+        contiguous_index: LogIndex,
+        hole_end_index: LogIndex,
+        fragment_bytes: u64,
+    },
+    /// From the leader: consecutive committed entries of a hole.
+    Backlog { term: Term, entries: Vec<Entry> },
+    /// From a member without a leader: its log ends at `last`, but has a hole, so a shorter one must campaign.
+    HoleNotice { last: LogEnd },
 }
 
 /// A batch without its transactions.

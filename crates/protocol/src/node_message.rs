@@ -138,6 +138,9 @@ impl NodeMessage {
                 ConsensusMessage::Append { .. }
                     | ConsensusMessage::Synced { .. }
                     | ConsensusMessage::Install { .. }
+                    | ConsensusMessage::FragmentOffer { .. }
+                    | ConsensusMessage::FragmentSynced { .. }
+                    | ConsensusMessage::Backlog { .. }
             ),
             NodeMessage::Lane(LaneMessage::Health(report)) => !report.is_urgent,
             NodeMessage::Lane(message) => {
@@ -200,6 +203,7 @@ impl Message for NodeMessage {
         | NodeMessage::Lane(LaneMessage::Consensus {
             message:
                 ConsensusMessage::Append { entries, .. }
+                | ConsensusMessage::Backlog { entries, .. }
                 | ConsensusMessage::Vote { suffix: entries, .. },
             ..
         }) = self

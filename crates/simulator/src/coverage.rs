@@ -119,6 +119,10 @@ define_rare_states! {
     CheckpointInstalled,
     /// That checkpoint had batches whose positions only later entries state.
     UnpositionedCheckpoint,
+    /// A voter started a fragment, to confirm entries before it had its backlog.
+    BacklogDeferred,
+    /// A node restarted with a hole in a log.
+    RecoveryWithFragments,
     /// A member asked for a later chunk of a gap from another donor than the one before.
     DonorChanged,
     /// A donor lacked a part of the requested gap.

@@ -103,7 +103,7 @@ impl NodeDisk {
 }
 
 fn count_entry_bytes(record: &WalRecord) -> usize {
-    if let WalRecord::Entry(entry) = record { entry.estimate_bytes() } else { 0 }
+    record.as_entry().map_or(0, |entry| entry.estimate_bytes())
 }
 
 struct Worker<T> {

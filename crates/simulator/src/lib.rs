@@ -44,7 +44,7 @@ pub use disk::{DATA_PATH, DiskSnapshot, RestoreMode};
 pub use measured_run::MeasuredRun;
 pub use network::{Delivery, Envelope, FilterId, Host, LinkState, NetworkFaults};
 pub use oracle::OrderedTransaction;
-pub use random_run::{RunReport, run_seed};
+pub use random_run::{FIRST_HOLE_SEED, RunReport, run_seed};
 pub use starved_fleet::StarvedFleet;
 pub use topology::Topology;
 pub use trace::enable_trace;

@@ -1,6 +1,6 @@
 //! A small sample of random runs. The binary runs large ones.
 
-use lanecast_simulator::{Coverage, RareState, run_seed};
+use lanecast_simulator::{Coverage, FIRST_HOLE_SEED, RareState, run_seed};
 
 const SEED_COUNT: u64 = 100;
 
@@ -27,6 +27,18 @@ fn sample_passes_and_reaches_common_states() {
         RareState::ShardFrame,
     ] {
         assert!(coverage.get_count(state) > 0, "{SEED_COUNT} seeds never reach {state:?}");
+    }
+}
+
+#[test]
+fn sample_with_holes_in_logs_passes() {
+    let mut coverage = Coverage::default();
+    for seed in FIRST_HOLE_SEED..FIRST_HOLE_SEED + SEED_COUNT / 2 {
+        println!("seed={seed}");
+        coverage += &run_seed(seed).coverage;
+    }
+    for state in [RareState::BacklogDeferred, RareState::RecoveryWithFragments] {
+        assert!(coverage.get_count(state) > 0, "the sample never reaches {state:?}");
     }
 }
 

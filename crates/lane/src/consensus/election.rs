@@ -15,7 +15,7 @@ use lanecast_protocol::{
     Term,
 };
 
-use super::{FollowerProgress, Member, MemberOutput, MemberState};
+use super::{FollowerProgress, LogPart, Member, MemberOutput, MemberState};
 
 /// The most entries in a pushed vote. A leader sends each entry to all followers at once, so their
 /// logs end within a few entries of each other.
@@ -38,6 +38,8 @@ pub(super) enum SuffixStart {
     Recent,
     /// The owner needs no entry through this index.
     After(LogIndex),
+    /// The same, with the entries of the fragment that starts within a log with this end.
+    InFragment(LogIndex, LogEnd),
 }
 
 impl Member {
@@ -102,13 +104,18 @@ impl Member {
     /// Asks whether a majority would elect this member. A member that cannot win, such as one that
     /// is partitioned or has a stalled disk, thereby raises no term.
     pub fn start_pre_vote(&mut self, output: &mut MemberOutput) {
+        let last = self.log.get_last().to_log_end();
+        if self.is_leader_suspected && self.has_fragments() {
+            self.broadcast_message(&ConsensusMessage::HoleNotice { last }, output);
+        }
         // A campaign that cannot win would keep resetting the timer of the voter with the longer log.
-        let is_behind = self.log.get_last().to_log_end() < self.peer_candidate_end;
+        let is_behind =
+            last < self.peer_candidate_end && !self.is_reached_by_fragment(self.peer_candidate_end);
         if !self.is_leader_suspected || !self.is_fully_synced() || !self.is_voter() || is_behind {
             return;
         }
         self.pre_votes = Some(Vec::new());
-        let last = self.log.get_last().to_log_end();
+        let last = self.get_contiguous_log().get_last().to_log_end();
         self.broadcast_message(&ConsensusMessage::PreVoteRequest { term: self.term, last }, output);
         self.handle_pre_vote(self.id, self.term, self.term, output);
     }
@@ -126,6 +133,9 @@ impl Member {
         let can_extend_log = !self.is_voter()
             && last < self.log.get_last().to_log_end()
             && self.log.get_point(last.index).is_some_and(|point| point.term == last.term);
+        // The same holds for a member with fragments.
+        let can_extend_log = can_extend_log && !self.has_fragments()
+            || self.find_fragment_from(last).is_some_and(|log| last < log.get_last().to_log_end());
         // The outstanding sync completes the current election, or commits the last leader's entries.
         // A new term would discard that work, and its own sync would be no faster.
         if self.is_leader_suspected
@@ -181,20 +191,28 @@ impl Member {
         last: LogPoint,
         output: &mut MemberOutput,
     ) {
-        if self.accept_term(source, term, output)
-            && let MemberState::Waiting { unsent_vote } = &mut self.state
+        if !self.accept_term(source, term, output)
+            || !matches!(self.state, MemberState::Waiting { .. })
         {
-            let own_end = self.log.get_last().to_log_end();
-            let after_index = if last.to_log_end() >= own_end {
-                own_end.index
-            } else if self.log.contains(last.id) {
-                last.id.index
-            } else {
-                commit_index
-            };
-            *unsent_vote = Some(SuffixStart::After(after_index));
-            self.send_vote_if_synced(output);
+            return;
         }
+        let fragment = self.find_fragment_from(last.to_log_end());
+        let log = fragment.unwrap_or(&self.log);
+        let own_end = log.get_last().to_log_end();
+        let after_index = if last.to_log_end() >= own_end {
+            own_end.index
+        } else if log.contains(last.id) {
+            last.id.index
+        } else {
+            commit_index
+        };
+        let suffix_start = match fragment {
+            Some(_) => SuffixStart::InFragment(after_index, last.to_log_end()),
+            None if self.has_fragments() => SuffixStart::After(own_end.index),
+            None => SuffixStart::After(after_index),
+        };
+        self.state = MemberState::Waiting { unsent_vote: Some(suffix_start) };
+        self.send_vote_if_synced(output);
     }
 
     pub(super) fn handle_vote(&mut self, vote: Vote, output: &mut MemberOutput) {
@@ -227,18 +245,24 @@ impl Member {
         let Some(suffix_start) = unsent_vote.take_if(|_| is_synced) else { return };
         let (after_index, count_max, bytes_max) = match suffix_start {
             SuffixStart::Recent => (LogIndex(0), PUSHED_SUFFIX_COUNT_MAX, CONTROL_VOTE_BYTES_MAX),
-            SuffixStart::After(index) => (index, usize::MAX, REQUESTED_SUFFIX_BYTES_MAX),
+            SuffixStart::After(index) | SuffixStart::InFragment(index, _) => {
+                (index, usize::MAX, REQUESTED_SUFFIX_BYTES_MAX)
+            }
+        };
+        let fragment = match suffix_start {
+            SuffixStart::InFragment(_, end) => self.find_fragment_from(end),
+            SuffixStart::Recent | SuffixStart::After(_) => None,
         };
         let mut byte_count = 0;
         let is_within_limit = |entry: &&Entry| {
             byte_count += entry.estimate_bytes();
             byte_count <= bytes_max
         };
-        let entries = self.log.iter_after(after_index);
-        let mut suffix: Vec<Entry> = if self.is_voter() {
+        let entries = fragment.unwrap_or(&self.log).iter_after(after_index);
+        let mut suffix: Vec<Entry> = if self.is_voter() && fragment.is_none() {
             entries.rev().take(count_max).take_while(is_within_limit).cloned().collect()
         } else {
-            // This member cannot lead, so a suffix above `bytes_max` takes several elections.
+            // This member cannot lead, so a suffix above `bytes_max` takes several votes.
             entries.take_while(is_within_limit).cloned().collect()
         };
         suffix.sort_unstable_by_key(|entry| entry.index);
@@ -279,10 +303,14 @@ impl Member {
             && self.synced_term != Term::default()
             && !std::mem::replace(has_requested_votes, true)
         {
-            let (commit_index, last) = (self.log.get_commit_index(), self.log.get_last());
-            let request = ConsensusMessage::VoteRequest { term: self.term, commit_index, last };
-            self.broadcast_message(&request, output);
+            self.broadcast_message(&self.build_vote_request(), output);
         }
+    }
+
+    fn build_vote_request(&self) -> ConsensusMessage {
+        let log = self.get_contiguous_log();
+        let (commit_index, last) = (log.get_commit_index(), log.get_last());
+        ConsensusMessage::VoteRequest { term: self.term, commit_index, last }
     }
 
     fn count_vote(&mut self, vote: Vote, output: &mut MemberOutput) {
@@ -290,10 +318,15 @@ impl Member {
             return;
         }
         let suffix_end = vote.suffix.last().map(|last| LogPoint::from(last).to_log_end());
-        if suffix_end > Some(self.log.get_last().to_log_end()) {
-            self.merge_entries(vote.voter.node, vote.suffix, output);
+        if suffix_end > Some(self.get_contiguous_log().get_last().to_log_end())
+            && self.merge_entries(LogPart::Contiguous, vote.voter.node, vote.suffix, output)
+            && suffix_end == Some(self.get_contiguous_log().get_last().to_log_end())
+            && suffix_end < Some(vote.required)
+        {
+            output.messages.push((vote.voter.node, self.build_vote_request()));
         }
-        if let MemberState::Candidate { supporters, .. } = &mut self.state
+        if !self.has_fragments()
+            && let MemberState::Candidate { supporters, .. } = &mut self.state
             && self.log.get_last().to_log_end() >= vote.required
             && !supporters.contains(&vote.voter)
         {
@@ -307,6 +340,7 @@ impl Member {
         if let MemberState::Candidate { supporters, .. } = &self.state
             && self.synced_term == self.term
             && self.is_voter()
+            && !self.has_fragments()
             && self.log.get_last().to_log_end() >= self.get_required_end()
             && is_majority(self.log.get_weighted_voters(), |voter| {
                 voter == self.id || supporters.contains(&voter)

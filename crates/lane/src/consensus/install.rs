@@ -5,6 +5,7 @@
 //! - A log that holds the checkpoint's entry is kept, with all later entries.
 //! - Any other log is discarded. Each of its entries is either covered by the checkpoint, or conflicts
 //!   with the committed log and would have been overwritten.
+//! - Those rules apply to the contiguous log. Fragments are kept unless the last one would be discarded too.
 //! - The term and the forgotten term are kept, and nothing is confirmed before the record is synced.
 
 use lanecast_protocol::{ConsensusMessage, LaneCheckpoint, NodeId, Term, WalRecord};
@@ -39,14 +40,19 @@ impl Member {
         if !self.follow_leader(source, term, output) {
             return;
         }
-        let (id, commit_index) = (checkpoint.point.id, self.log.get_commit_index());
-        if id.index > commit_index && !self.log.contains(id) {
+        let log = self.get_contiguous_log_mut();
+        let (id, commit_index) = (checkpoint.point.id, log.get_commit_index());
+        if id.index > commit_index && !log.contains(id) {
+            let synced_index = log.get_synced_index().min(commit_index);
+            *log = Log::from_checkpoint((*checkpoint).clone());
+            log.set_synced_index(synced_index);
             tracing::info!(lane = %self.lane, %commit_index, index = %id.index, "checkpoint installed");
-            let synced_index = self.log.get_synced_index().min(commit_index);
             self.record_truncation(commit_index.next(), output);
-            self.log = Log::from_checkpoint((*checkpoint).clone());
-            self.log.set_synced_index(synced_index);
             output.records.push(WalRecord::Checkpoint(checkpoint));
+        }
+        self.get_contiguous_log_mut().advance_commit(id.index);
+        if id.index > self.log.get_commit_index() && !self.log.contains(id) {
+            self.end_fragments(output);
         }
         self.advance_follower(id.index, id.index);
         self.report_synced_index(output);

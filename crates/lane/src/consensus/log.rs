@@ -76,7 +76,7 @@ impl Log {
 
     /// Returns the checkpoint at the last committed entry.
     pub fn build_checkpoint(&self, lane: LaneId) -> LaneCheckpoint {
-        let point = self.get_point(self.commit_index).expect("commit_index is cached");
+        let point = self.get_commit_point();
         let (voters_index, voters) = self.get_membership_at(self.commit_index);
         let after_round = self.totals.low_watermark.round;
         let headers = Vec::from_iter(self.iter_headers(after_round, point.round));
@@ -151,6 +151,19 @@ impl Log {
 
     pub fn get_commit_index(&self) -> LogIndex {
         self.commit_index
+    }
+
+    pub fn get_commit_point(&self) -> LogPoint {
+        self.get_point(self.commit_index).expect("commit_index is cached")
+    }
+
+    /// Returns the entry before the first cached one.
+    pub fn get_base(&self) -> LogPoint {
+        self.base
+    }
+
+    pub(super) fn get_cached_bytes(&self) -> usize {
+        self.cached_bytes
     }
 
     /// Returns the last entry that `take_next_committed` has returned, or that a checkpoint covers.
@@ -348,6 +361,12 @@ impl Log {
         }
         self.applied_index = previous_index.next();
         self.iter_after(previous_index).next()
+    }
+
+    /// Evicts the committed and synced entries through `index` from a fragment, of which none is ever taken.
+    pub(super) fn evict_through(&mut self, index: LogIndex) {
+        self.applied_index = self.applied_index.max(index.min(self.commit_index));
+        self.evict_entries(0);
     }
 
     /// Evicts applied and synced entries until at most `bytes_max` are cached.

@@ -146,9 +146,10 @@ impl Member {
         }
     }
 
-    /// Returns whether the disk holds at least `term`, and a log that reaches `log_end`.
+    /// Returns whether the disk holds at least `term`, and a log without holes that reaches `log_end`.
     pub fn has_synced(&self, term: Term, log_end: LogEnd) -> bool {
-        let synced_point = self.log.get_point(self.log.get_synced_index());
+        let log = self.get_contiguous_log();
+        let synced_point = log.get_point(log.get_synced_index());
         self.synced_term >= term && synced_point.is_some_and(|point| point.to_log_end() >= log_end)
     }
 
@@ -169,7 +170,9 @@ impl Member {
 
     /// Returns the least up-to-date log that gets this member's pre-vote.
     pub(super) fn get_pre_vote_end(&self) -> LogEnd {
-        self.log.get_last().to_log_end().max(self.required_log_end).max(self.peer_candidate_end)
+        let ends = [self.required_log_end, self.peer_candidate_end].into_iter();
+        let ends = ends.filter(|&end| !self.is_reached_by_fragment(end));
+        ends.fold(self.get_contiguous_log().get_last().to_log_end(), Ord::max)
     }
 
     /// Returns the least up-to-date log that this member helps to elect.
@@ -184,7 +187,7 @@ impl Member {
         node: NodeId,
         replaced: Option<NodeId>,
     ) -> Option<Vec<MemberId>> {
-        let follower = self.find_follower(node)?;
+        let follower = self.find_follower(node).filter(|follower| follower.backlog.is_none())?;
         let (learner, voters) = (follower.get_member_id()?, self.log.get_voters());
         if voters.contains(&learner) || !self.members.contains(&node) || !self.can_change_voters() {
             return None;

@@ -13,8 +13,11 @@
 //! - An entry is committed by a majority that synced it, or a later entry, during that entry's term.
 //! - A majority is of the weighted voters in the log's last membership change. Voters are incarnations,
 //!   so a node that may have lost data counts in no quorum until it is added again; see [`membership`].
+//! - A log may lack committed entries, but then it is not elected; see [`holes`].
 
+mod backlog;
 mod election;
+mod holes;
 mod install;
 mod log;
 mod membership;
@@ -25,6 +28,7 @@ use lanecast_protocol::{
     Round, Term, WalRecord,
 };
 
+pub use backlog::BacklogProgress;
 use election::Vote;
 pub use log::{Log, LogRead};
 pub use replication::{FollowerProgress, NewEntry};
@@ -35,7 +39,7 @@ pub struct MemberOutput {
     pub messages: Vec<(NodeId, ConsensusMessage)>,
     /// Write these in order; [`Member::create_sync_token`] tracks their completion.
     pub records: Vec<WalRecord>,
-    /// The lowest index whose entry was replaced.
+    /// The lowest index whose entry was replaced in the contiguous log.
     pub truncated_index: Option<LogIndex>,
 }
 
@@ -45,7 +49,16 @@ pub struct MemberOutput {
 pub struct SyncToken {
     term: Term,
     last_index: LogIndex,
+    /// The last index of the contiguous log.
+    contiguous_index: LogIndex,
     truncation_count: u32,
+}
+
+/// Selects one of a member's logs. They are the same unless it has fragments.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LogPart {
+    Contiguous,
+    Last,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -81,7 +94,10 @@ pub struct Member {
     draining_nodes: Vec<NodeId>,
     term: Term,
     synced_term: Term,
+    /// The log that takes part in consensus: the last fragment, if there is one.
     log: Log,
+    /// Empty, or the contiguous log and then all fragments but the last.
+    earlier_logs: Vec<Log>,
     /// Distinguishes a sync of the current log from a sync of entries that have since been
     /// replaced.
     truncation_count: u32,
@@ -92,6 +108,8 @@ pub struct Member {
     /// Replaces `peer_log_end` for pre-votes. If that log's holder cannot campaign, the longest log of a
     /// voter must, and gets the rest with the holder's vote.
     peer_candidate_end: LogEnd,
+    /// The longest log with a hole that a peer has stated since the last leader.
+    peer_fragment_end: LogEnd,
     state: MemberState,
     /// Whether the leader's silence has outlasted the failure timeout, or there is no leader.
     is_leader_suspected: bool,
@@ -113,6 +131,7 @@ impl Member {
             log: Log::new(
                 initial_members.iter().copied().map(MemberId::new_initial_member).collect(),
             ),
+            earlier_logs: Vec::new(),
             nonce: 0,
             members: initial_members,
             draining_nodes: Vec::new(),
@@ -120,6 +139,7 @@ impl Member {
             required_log_end: LogEnd::default(),
             peer_log_end: LogEnd::default(),
             peer_candidate_end: LogEnd::default(),
+            peer_fragment_end: LogEnd::default(),
             state: MemberState::Waiting { unsent_vote: None },
             is_leader_suspected: true,
             held_votes: Vec::new(),
@@ -131,21 +151,37 @@ impl Member {
     pub fn restore_record(&mut self, record: WalRecord) {
         match record {
             WalRecord::Term { term, .. } => (self.term, self.synced_term) = (term, term),
-            WalRecord::Entry(entry) => {
-                let index = entry.index;
-                self.log.put_entry(entry);
-                self.log.set_synced_index(index);
-            }
+            WalRecord::Entry(entry) => self.restore_entry(LogPart::Contiguous, entry),
+            WalRecord::FragmentEntry(entry) => self.restore_entry(LogPart::Last, entry),
+            WalRecord::FragmentStart(checkpoint) => self.start_fragment(*checkpoint),
+            WalRecord::FragmentsEnd { .. } => self.remove_fragments(),
             WalRecord::ForgottenTerm { .. } => {}
             WalRecord::Identity { incarnation, .. } => self.set_incarnation(incarnation),
             WalRecord::LaneNonce { nonce, .. } => self.set_nonce(nonce),
-            WalRecord::Checkpoint(checkpoint) => self.log = Log::from_checkpoint(*checkpoint),
+            WalRecord::Checkpoint(checkpoint) => {
+                *self.get_contiguous_log_mut() = Log::from_checkpoint(*checkpoint);
+            }
+        }
+    }
+
+    fn restore_entry(&mut self, part: LogPart, entry: Entry) {
+        let (index, log) = (entry.index, self.select_log(part));
+        log.put_entry(entry);
+        log.set_synced_index(index);
+    }
+
+    fn select_log(&mut self, part: LogPart) -> &mut Log {
+        match part {
+            LogPart::Contiguous => self.get_contiguous_log_mut(),
+            LogPart::Last => &mut self.log,
         }
     }
 
     /// Returns the records that restore this member, but for the node's identity and uncommitted entries.
+    /// Requires that it has no fragments.
     pub fn build_checkpoint_records(&self) -> impl Iterator<Item = WalRecord> + use<> {
         let lane = self.lane;
+        assert!(!self.has_fragments(), "a checkpoint would lose the fragments of lane={lane}");
         let checkpoint = WalRecord::Checkpoint(self.log.build_checkpoint(lane).into());
         let nonce = (self.nonce != 0).then_some(WalRecord::LaneNonce { lane, nonce: self.nonce });
         let records = [WalRecord::Term { lane, term: self.term }, checkpoint];
@@ -154,7 +190,7 @@ impl Member {
 
     /// States that the write-ahead log holds this lane's entries from `index` on, which is above 0.
     pub fn set_first_index(&mut self, index: LogIndex) {
-        self.log.set_first_index(index);
+        self.get_contiguous_log_mut().set_first_index(index);
     }
 
     pub fn get_lane(&self) -> LaneId {
@@ -179,6 +215,8 @@ impl Member {
         self.term
     }
 
+    /// Returns the log by which this member votes and confirms. Read stored entries from
+    /// [`Member::get_contiguous_log`].
     pub fn get_log(&self) -> &Log {
         &self.log
     }
@@ -201,12 +239,13 @@ impl Member {
 
     /// Returns each committed entry once, in order.
     pub fn take_next_committed(&mut self) -> Option<&Entry> {
-        self.log.take_next_committed()
+        self.get_contiguous_log_mut().take_next_committed()
     }
 
     /// Evicts taken and synced entries until at most `bytes_max` are cached.
     pub fn evict_entries(&mut self, bytes_max: usize) {
-        self.log.evict_entries(bytes_max);
+        self.get_contiguous_log_mut().evict_entries(bytes_max);
+        self.evict_fragments();
     }
 
     #[deny(clippy::wildcard_enum_match_arm)]
@@ -228,7 +267,29 @@ impl Member {
                 self.handle_append(source, term, rewind_count, entries, output);
             }
             ConsensusMessage::Synced { term, index } => {
-                self.handle_follower_synced(sender, term, index);
+                if let Some(follower) = self.handle_follower_synced(sender, term, index) {
+                    follower.backlog.take_if(|backlog| backlog.end_index <= index);
+                }
+            }
+            ConsensusMessage::FragmentSynced {
+                term,
+                index,
+                contiguous_index,
+                hole_end_index,
+                fragment_bytes,
+            } => {
+                if let Some(follower) = self.handle_follower_synced(sender, term, index) {
+                    follower.record_fragments(contiguous_index, hole_end_index, fragment_bytes);
+                }
+            }
+            ConsensusMessage::FragmentOffer { term, checkpoint } => {
+                self.handle_fragment_offer(source, term, checkpoint, output);
+            }
+            ConsensusMessage::Backlog { term, entries } => {
+                self.handle_backlog(source, term, entries, output);
+            }
+            ConsensusMessage::HoleNotice { last } => {
+                self.peer_fragment_end = self.peer_fragment_end.max(last);
             }
             ConsensusMessage::Rejected { term, rewind_count, commit_index, last } => {
                 self.handle_rejected(sender, term, rewind_count, commit_index, last);
@@ -260,6 +321,7 @@ impl Member {
         SyncToken {
             term: self.term,
             last_index: self.log.get_last().id.index,
+            contiguous_index: self.get_contiguous_log().get_last().id.index,
             truncation_count: self.truncation_count,
         }
     }
@@ -268,6 +330,7 @@ impl Member {
     pub fn handle_synced(&mut self, token: SyncToken, output: &mut MemberOutput) {
         self.synced_term = token.term;
         if token.truncation_count == self.truncation_count {
+            self.get_contiguous_log_mut().set_synced_index(token.contiguous_index);
             self.log.set_synced_index(token.last_index);
         }
         match self.state {
@@ -348,19 +411,22 @@ impl Member {
     /// Stops the process if its cached entry at `index` is corrupt, which it would otherwise send
     /// again indefinitely. The write-ahead log has the intact entry or none.
     fn assert_entry_intact(&self, index: LogIndex) {
-        let entry = self.log.iter_after(LogIndex(index.0.saturating_sub(1))).next();
+        let logs = self.earlier_logs.iter().chain([&self.log]);
+        let mut entries =
+            logs.filter_map(|log| log.iter_after(LogIndex(index.0.saturating_sub(1))).next());
         assert!(
-            entry.is_none_or(Entry::has_valid_content),
+            entries.all(Entry::has_valid_content),
             "entry lane={} index={index} is corrupt in this process's memory",
             self.lane
         );
     }
 
-    /// Makes the log hold the consecutive `entries` of `source`, whose log is the current leader's
+    /// Makes the log `part` hold the consecutive `entries` of `source`, whose log is the current leader's
     /// or a more up-to-date one. Returns false, with the log unchanged, if one of them is corrupt,
     /// they do not connect to the log, or they conflict with a committed entry.
     fn merge_entries(
         &mut self,
+        part: LogPart,
         source: NodeId,
         entries: Vec<Entry>,
         output: &mut MemberOutput,
@@ -372,15 +438,16 @@ impl Member {
             return false;
         }
         for entry in entries {
-            let is_committed = entry.index <= self.log.get_commit_index();
-            let is_evicted = is_committed && self.log.get_point(entry.index).is_none();
-            if is_evicted || self.log.contains(entry.compute_id()) {
+            let log = self.select_log(part);
+            let is_committed = entry.index <= log.get_commit_index();
+            let is_evicted = is_committed && log.get_point(entry.index).is_none();
+            if is_evicted || log.contains(entry.compute_id()) {
                 continue;
             }
-            if is_committed || !self.log.contains(entry.get_previous_id()) {
+            if is_committed || !log.contains(entry.get_previous_id()) {
                 return false;
             }
-            self.write_entry(entry, output);
+            self.write_entry(part, entry, output);
         }
         true
     }
@@ -390,11 +457,17 @@ impl Member {
         output.truncated_index = Some(output.truncated_index.map_or(index, |old| old.min(index)));
     }
 
-    fn write_entry(&mut self, entry: Entry, output: &mut MemberOutput) {
-        if entry.index <= self.log.get_last().id.index {
-            self.record_truncation(entry.index, output);
+    fn write_entry(&mut self, part: LogPart, entry: Entry, output: &mut MemberOutput) {
+        let is_replacing = entry.index <= self.select_log(part).get_last().id.index;
+        if part == LogPart::Last && self.has_fragments() {
+            self.truncation_count += u32::from(is_replacing);
+            output.records.push(WalRecord::FragmentEntry(entry.clone()));
+        } else {
+            if is_replacing {
+                self.record_truncation(entry.index, output);
+            }
+            output.records.push(WalRecord::Entry(entry.clone()));
         }
-        output.records.push(WalRecord::Entry(entry.clone()));
-        self.log.put_entry(entry);
+        self.select_log(part).put_entry(entry);
     }
 }

@@ -7,12 +7,16 @@ use std::collections::VecDeque;
 
 use lanecast_merge::is_majority;
 use lanecast_protocol::{
-    CommitTime, ConsensusMessage, Entry, EntryId, Incarnation, LogIndex, MemberId, NodeId,
+    CommitTime, ConsensusMessage, Entry, EntryId, Incarnation, LogEnd, LogIndex, MemberId, NodeId,
     Progress, Round, StoredBatch, Term,
 };
 
-use super::{LogRead, Member, MemberOutput, MemberState};
+use super::{BacklogProgress, LogPart, LogRead, Member, MemberOutput, MemberState};
 use crate::limits::MESSAGE_ENTRY_BYTES;
+
+/// The size at which an append for a fragment ends. The entries that have piled up for it then commit one after
+/// the other, also over a slow link.
+const FRAGMENT_MESSAGE_BYTES: usize = 32 << 10;
 
 /// The content of the leader's next entry.
 #[derive(Clone, Debug, Default)]
@@ -51,6 +55,12 @@ pub struct FollowerProgress {
     is_waiting_for_disk: bool,
     /// What may still be sent, if the follower has a limit. Negative after an entry that was larger.
     allowance_bytes: Option<i64>,
+    /// Present while the follower has fragments.
+    pub backlog: Option<BacklogProgress>,
+    /// What the next message with historical entries may have.
+    backlog_bytes_max: usize,
+    /// Whether the follower's fragments may not grow.
+    are_fragments_full: bool,
 }
 
 impl FollowerProgress {
@@ -66,6 +76,9 @@ impl FollowerProgress {
             in_flight_bytes: 0,
             is_waiting_for_disk: false,
             allowance_bytes: None,
+            backlog: None,
+            backlog_bytes_max: usize::MAX,
+            are_fragments_full: false,
         }
     }
 
@@ -91,8 +104,27 @@ impl FollowerProgress {
 
     /// Returns the size at which the follower's next message ends, which is zero while its limit allows none.
     pub fn get_message_bytes_max(&self) -> usize {
+        let bytes_max = self.get_allowed_bytes();
+        if self.backlog.is_some() { bytes_max.min(FRAGMENT_MESSAGE_BYTES) } else { bytes_max }
+    }
+
+    fn get_allowed_bytes(&self) -> usize {
         let clamp_bytes = |bytes: i64| bytes.clamp(0, MESSAGE_ENTRY_BYTES as i64) as usize;
         self.allowance_bytes.map_or(MESSAGE_ENTRY_BYTES, clamp_bytes)
+    }
+
+    /// Does what [`FollowerProgress::get_message_bytes_max`] does, for historical entries.
+    pub fn get_backlog_bytes_max(&self) -> usize {
+        self.get_allowed_bytes().min(self.backlog_bytes_max)
+    }
+
+    /// Returns the size of the appends that the follower has not synced.
+    pub fn get_in_flight_bytes(&self) -> usize {
+        self.in_flight_bytes
+    }
+
+    pub(super) fn charge_allowance(&mut self, byte_count: usize) {
+        self.allowance_bytes = self.allowance_bytes.map(|bytes| bytes - byte_count as i64);
     }
 
     /// Ends a read, and continues after `last_index`. Returns whether that skips any entry.
@@ -109,7 +141,7 @@ impl FollowerProgress {
         self.next_index = last_index.next();
         self.in_flight.push_back((last_index, byte_count));
         self.in_flight_bytes += byte_count;
-        self.allowance_bytes = self.allowance_bytes.map(|bytes| bytes - byte_count as i64);
+        self.charge_allowance(byte_count);
         let message = ConsensusMessage::Append { term, rewind_count: self.rewind_count, entries };
         output.messages.push((self.node, message));
     }
@@ -136,7 +168,7 @@ impl Member {
             tracing::info!(lane = %self.lane, ?voters, "membership change proposed");
             entry = entry.with_voters(voters);
         }
-        self.write_entry(entry, output);
+        self.write_entry(LogPart::Last, entry, output);
         self.update_followers();
     }
 
@@ -176,6 +208,15 @@ impl Member {
         }
     }
 
+    /// Limits the next message with historical entries for the follower `node` to `bytes_max`, and stops its appends
+    /// while `are_fragments_full`.
+    pub fn limit_backlog(&mut self, node: NodeId, bytes_max: usize, are_fragments_full: bool) {
+        if let Some(follower) = self.state.find_follower(node) {
+            follower.backlog_bytes_max = bytes_max;
+            follower.are_fragments_full = are_fragments_full;
+        }
+    }
+
     /// Sends each follower its next entries, with about `window_bytes` in flight at most. Evicted
     /// and historical entries are requested with `read_from_disk(follower, first_index, last_index)`.
     pub fn send_appends(
@@ -190,7 +231,14 @@ impl Member {
                 && follower.in_flight_bytes < window_bytes
                 && !follower.is_waiting_for_disk
                 && follower.get_message_bytes_max() > 0
+                && !follower.are_fragments_full
             {
+                // A fragment that has fallen behind waits until the holes before it are filled.
+                if self.log.is_historical(follower.next_index)
+                    && (follower.backlog.is_some() || follower.backlog_bytes_max == 0)
+                {
+                    break;
+                }
                 match self.log.read_entries(follower.next_index, follower.get_message_bytes_max()) {
                     LogRead::Cached(entries) => follower.send_entries(self.term, entries, output),
                     LogRead::Deferred { last_index } => {
@@ -228,17 +276,24 @@ impl Member {
         }
     }
 
-    pub(super) fn handle_follower_synced(&mut self, sender: MemberId, term: Term, index: LogIndex) {
+    /// Returns the progress of `sender`, unless its reply is ignored.
+    pub(super) fn handle_follower_synced(
+        &mut self,
+        sender: MemberId,
+        term: Term,
+        index: LogIndex,
+    ) -> Option<&mut FollowerProgress> {
         if term != self.term {
-            return;
+            return None;
         }
-        let Some(follower) = self.identify_follower(sender) else { return };
+        let follower = self.identify_follower(sender)?;
         follower.synced_index = follower.synced_index.max(index);
         follower.next_index = follower.next_index.max(index.next());
         while let Some((_, byte_count)) = follower.in_flight.pop_front_if(|sent| sent.0 <= index) {
             follower.in_flight_bytes -= byte_count;
         }
         self.advance_leader_commit();
+        self.state.find_follower(sender.node)
     }
 
     pub(super) fn handle_rejected(
@@ -261,6 +316,7 @@ impl Member {
         follower.rewind_count += 1;
         follower.in_flight.clear();
         follower.in_flight_bytes = 0;
+        follower.backlog.iter_mut().for_each(BacklogProgress::rewind_backlog);
     }
 
     /// Returns how far `member` is known to have synced this leader's log.
@@ -308,7 +364,7 @@ impl Member {
         }
         let record_count = output.records.len();
         match entries.last().map(|last| last.index) {
-            Some(last_index) if self.merge_entries(source, entries, output) => {
+            Some(last_index) if self.merge_entries(LogPart::Last, source, entries, output) => {
                 self.advance_follower(last_index, LogIndex(0));
             }
             _ => {
@@ -327,8 +383,7 @@ impl Member {
             && self.synced_term == self.term
         {
             let index = matched_index.min(self.log.get_synced_index());
-            let message = ConsensusMessage::Synced { term: self.term, index };
-            output.messages.push((self.term.get_owner(), message));
+            output.messages.push((self.term.get_owner(), self.build_synced_message(index)));
         }
     }
 
@@ -348,6 +403,7 @@ impl Member {
             self.held_votes.retain(|vote| vote.term > term);
         }
         self.is_leader_suspected = false;
+        self.peer_fragment_end = LogEnd::default();
         self.pre_votes = None;
         true
     }
@@ -368,7 +424,7 @@ impl Member {
     fn identify_follower(&mut self, sender: MemberId) -> Option<&mut FollowerProgress> {
         let follower = self.state.find_follower(sender.node)?;
         if follower.incarnation.replace(sender.incarnation) != Some(sender.incarnation) {
-            follower.synced_index = LogIndex(0);
+            (follower.synced_index, follower.backlog) = (LogIndex(0), None);
             let is_voter = self.log.get_voters().contains(&sender);
             follower.first_reply_index =
                 if is_voter { LogIndex(0) } else { self.log.get_last().id.index };

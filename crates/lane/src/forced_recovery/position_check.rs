@@ -9,7 +9,7 @@ use lanecast_merge::{MergedBatch, Merger};
 use lanecast_protocol::{LaneBatches, LaneId, LogIndex, NodeId, OrderPoint, Position, Round};
 
 use super::Conflict;
-use crate::consensus::Member;
+use crate::consensus::{Log, Member};
 
 /// Divided among the members of a node. Their list then has at most 3 MiB.
 const LISTED_BATCH_COUNT_MAX: usize = 1 << 17;
@@ -17,18 +17,19 @@ const LISTED_BATCH_COUNT_MAX: usize = 1 << 17;
 pub fn list_lane_batches<'a>(members: impl Iterator<Item = &'a Member>) -> Vec<LaneBatches> {
     let members = Vec::from_iter(members.filter(|member| !member.is_retired()));
     let describe_member = |member: &&Member| {
-        describe_batches(member, LISTED_BATCH_COUNT_MAX / members.len(), BTreeMap::new())
+        let count_max = LISTED_BATCH_COUNT_MAX / members.len();
+        describe_batches(member.get_lane(), member.get_log(), count_max, BTreeMap::new())
     };
     members.iter().map(describe_member).collect()
 }
 
 /// `positions` has those of the batches that the caller has read from uncached entries.
 pub fn describe_batches(
-    member: &Member,
+    lane: LaneId,
+    log: &Log,
     batch_count_max: usize,
     mut positions: BTreeMap<LogIndex, Position>,
 ) -> LaneBatches {
-    let log = member.get_log();
     let (last, low_watermark) = (log.get_last(), log.get_totals().low_watermark);
     let progress = log.iter_after(Default::default()).filter_map(|entry| entry.progress.as_ref());
     positions.extend(progress.flat_map(|progress| progress.positions.iter().copied()));
@@ -37,8 +38,7 @@ pub fn describe_batches(
         .map(|header| (header.round, header.count, positions.get(&header.index).copied()))
         .collect();
     let last_round = headers.next().map_or(last.round, |header| Round(header.round.0 - 1));
-    let (lane, last) = (member.get_lane(), last.to_log_end());
-    LaneBatches { lane, last, low_watermark, last_round, batches }
+    LaneBatches { lane, last: last.to_log_end(), low_watermark, last_round, batches }
 }
 
 /// A batch with its node, and the position that its log states.

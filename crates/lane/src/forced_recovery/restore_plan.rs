@@ -27,7 +27,7 @@ pub struct LogInventory {
     voters: Vec<MemberId>,
     /// Consecutive, from at most `commit_index` through the last entry.
     points: Vec<LogPoint>,
-    /// It exceeds the last entry if the ID index has a batch that the log lacks.
+    /// It exceeds the last entry if the ID index or a fragment has a committed entry that the log lacks.
     commit_index: LogIndex,
     order_points: Vec<OrderPoint>,
     batches: LaneBatches,
@@ -41,20 +41,25 @@ impl LogInventory {
         indexed_through: LogIndex,
         stored_positions: BTreeMap<LogIndex, Position>,
     ) -> LogInventory {
-        let log = member.get_log();
+        let (log, mut id) = (member.get_contiguous_log(), member.get_id());
+        // The restore discards fragments, and with them entries that this voter has confirmed. It is then no voter.
+        id.incarnation.0 ^= u64::from(member.has_fragments());
         let indexes = (0..=log.get_last().id.index.0).rev().map(LogIndex);
         let mut points = Vec::from_iter(indexes.map_while(|index| log.get_point(index)));
         points.reverse();
         let progress = log.iter_after(LogIndex(0)).filter_map(|entry| entry.progress.as_ref());
         let order_points = progress.map(|progress| progress.order_point);
         LogInventory {
-            id: member.get_id(),
+            id,
             term: member.get_term(),
             voters: log.get_weighted_voters().to_vec(),
             points,
-            commit_index: log.get_commit_index().max(indexed_through),
+            commit_index: log
+                .get_commit_index()
+                .max(member.get_log().get_commit_index())
+                .max(indexed_through),
             order_points: order_points.chain([log.get_totals().order_point]).collect(),
-            batches: describe_batches(member, usize::MAX, stored_positions),
+            batches: describe_batches(member.get_lane(), log, usize::MAX, stored_positions),
         }
     }
 
@@ -232,6 +237,9 @@ impl LaneRecovery {
         let mut records = vec![self.renew_incarnation(new_incarnation)];
         for member in self.iter_members() {
             let LaneSource { node, term } = sources[member.get_lane().to_index()];
+            if member.has_fragments() {
+                records.push(WalRecord::FragmentsEnd { lane: member.get_lane() });
+            }
             if node == member.get_id().node {
                 records.extend(build_forced_records(member, term));
             }

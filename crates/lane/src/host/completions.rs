@@ -95,6 +95,11 @@ impl LaneHost {
                 let lane = self.find_lane(read.lane).expect("the read is of a hosted lane");
                 lane.handle_follower_read(node, entries);
             }
+            Consumer::Backlog(node) => {
+                self.feeds.take_spare_bytes(count_entry_bytes(&entries));
+                let lane = self.find_lane(read.lane).expect("the read is of a hosted lane");
+                lane.handle_backlog_read(node, entries);
+            }
             Consumer::Feed(stream) => self.finish_feed_read(now, stream, read, entries, effects),
         }
     }

@@ -78,8 +78,11 @@ impl LaneHost {
             let index = self.lane_indexes[read.lane.to_index()].expect("the lane is hosted");
             self.lanes[index].get_member()
         };
-        let is_backlog =
-            |read: &mut DiskRead| get_member(read).get_log().is_historical(read.first_index);
+        // A hole leaves its entries with a copy fewer, so only its window limits it.
+        let is_backlog = |read: &mut DiskRead| {
+            matches!(read.consumer, Consumer::Follower(_))
+                && get_member(read).get_log().is_historical(read.first_index)
+        };
         for read in effects.disk_reads.extract_if(first_index.., is_backlog) {
             self.catch_up.queue_read(read);
         }

@@ -33,7 +33,7 @@ impl LaneHost {
         self.feeds.poll(now, get_log, &mut effects.outbox);
         for FeedRead { stream, lane, first_index, last_index, bytes_max } in self.feeds.take_reads()
         {
-            let log = get_log(lane).get_member().get_log();
+            let log = get_log(lane).get_member().get_contiguous_log();
             let last_index = last_index.min(log.get_commit_index()).min(log.get_synced_index());
             let (consumer, is_paced) = (Consumer::Feed(stream), false);
             let read = DiskRead { lane, first_index, last_index, bytes_max, consumer, is_paced };
@@ -58,7 +58,7 @@ impl LaneHost {
 
 impl FeedLog for Lane {
     fn get_first_index(&self) -> LogIndex {
-        self.get_member().get_log().get_first_index()
+        self.get_member().get_contiguous_log().get_first_index()
     }
 
     fn get_last_index(&self) -> LogIndex {
@@ -66,11 +66,11 @@ impl FeedLog for Lane {
     }
 
     fn get_last_round(&self) -> Round {
-        self.get_member().get_log().get_last().round
+        self.get_member().get_contiguous_log().get_last().round
     }
 
     fn is_backlog(&self, index: LogIndex) -> bool {
-        self.get_member().get_log().is_historical(index)
+        self.get_member().get_contiguous_log().is_historical(index)
     }
 
     fn count_bytes_after(&self, index: LogIndex) -> usize {
@@ -78,7 +78,7 @@ impl FeedLog for Lane {
     }
 
     fn find_committed_id(&self, index: LogIndex) -> Option<EntryId> {
-        let log = self.get_member().get_log();
+        let log = self.get_member().get_contiguous_log();
         log.get_point(index.min(log.get_commit_index())).map(|point| point.id)
     }
 
@@ -91,5 +91,8 @@ impl FeedLog for Lane {
 /// Iterates over the cached entries after `index` that feeds may send.
 fn iter_feed_entries(lane: &Lane, index: LogIndex) -> impl Iterator<Item = &Entry> {
     let end_index = lane.get_feed_end_index();
-    lane.get_member().get_log().iter_after(index).take_while(move |entry| entry.index <= end_index)
+    lane.get_member()
+        .get_contiguous_log()
+        .iter_after(index)
+        .take_while(move |entry| entry.index <= end_index)
 }

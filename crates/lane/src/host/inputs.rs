@@ -88,7 +88,9 @@ impl LaneHost {
                 let sender = (MemberId { node: source.node, incarnation }, readiness);
                 let is_id_queue_full = self.id_queue_bytes > ID_QUEUE_BYTES_MAX;
                 if let Some(&Some(index)) = self.lane_indexes.get(lane.to_index()) {
-                    if let ConsensusMessage::Append { entries, .. } = &message {
+                    if let ConsensusMessage::Append { entries, .. }
+                    | ConsensusMessage::Backlog { entries, .. } = &message
+                    {
                         self.input.record_append(lane, count_entry_bytes(entries));
                     }
                     self.lanes[index].handle_message(

@@ -13,7 +13,7 @@ use crate::effects::{Completion, Effects};
 use crate::gateway_schedule::{Renewal, Tick};
 use crate::host_context::HostContext;
 use crate::id_command::IdCommand;
-use crate::limits::DEFERRED_MESSAGE_COUNT_MAX;
+use crate::limits::{DEFERRED_MESSAGE_COUNT_MAX, ID_QUEUE_BYTES_MAX};
 use crate::maintenance::NodeState;
 
 impl RoleCore<Effects> for LaneHost {
@@ -155,7 +155,11 @@ impl LaneHost {
     /// `context`.
     fn drain_lanes(&mut self, now: Timestamp, effects: &mut Effects) {
         let (id_command_count, read_count) = (effects.id_commands.len(), effects.disk_reads.len());
+        let can_merge = self.disk_check.is_none() && self.id_queue_bytes <= ID_QUEUE_BYTES_MAX / 2;
         for lane in &mut self.lanes {
+            if can_merge {
+                lane.merge_fragments();
+            }
             if let Some(index) = lane.drain_output(now, &mut self.context, effects) {
                 self.feeds.handle_truncation(lane.get_member().get_lane(), index);
             }

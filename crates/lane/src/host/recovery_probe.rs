@@ -84,6 +84,11 @@ impl LaneHost {
             probe_reply.frontiers.push((member.get_lane(), commit));
             probe_reply.member_terms.push(member.build_probe_reply(disk_status));
         }
+        // This node joins a lane only after its own check, which may wait for the node that asks.
+        let joining_members = self.unhosted_lanes.iter().map(|(member, _)| member);
+        for member in joining_members.filter(|member| member.is_listed()) {
+            probe_reply.member_terms.push(member.build_probe_reply(VoterStatus::NonVoter));
+        }
         probe_reply
     }
 }

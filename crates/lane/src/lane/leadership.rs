@@ -1,14 +1,16 @@
 //! What a member does while it leads: it admits transactions and closes rounds.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_merge::OrderView;
 use lanecast_protocol::{
-    CommitTime, IdExpiry, MemberMeasurements, NodeHealth, OrderPoint, Progress, Refusal, Round,
-    Timestamp, Transaction,
+    CommitTime, IdExpiry, MemberMeasurements, NodeHealth, NodeId, OrderPoint, Progress, Refusal,
+    Round, Timestamp, Transaction,
 };
 
 use super::Lane;
+use super::backlog::BacklogSender;
 use super::succession::Succession;
 use crate::admission::Admission;
 use crate::compression::BatchCompressor;
@@ -32,6 +34,7 @@ pub(super) struct Leadership {
     order_point: OrderPoint,
     expiry: LeaderExpiry,
     pub replication: ReplicationMonitor,
+    pub backlogs: BTreeMap<NodeId, BacklogSender>,
     lookahead: Lookahead,
     pub elected_at: Timestamp,
     pub succession: Succession,
@@ -131,6 +134,7 @@ impl Lane {
                 context.config.get_round_duration(),
                 last.id.index,
             ),
+            backlogs: BTreeMap::new(),
             lookahead: Lookahead::new(context.config.get_round_duration()),
             elected_at: now,
             succession: Succession::None,

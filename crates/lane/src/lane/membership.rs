@@ -70,7 +70,7 @@ impl Lane {
             return;
         }
         self.next_voters_request = now + VOTERS_REQUEST_INTERVAL;
-        if !self.is_dormant() || self.is_trimming_blocked() {
+        if !self.is_dormant() || self.is_trimming_blocked() || member.has_fragments() {
             for node in member.iter_peers() {
                 let request = LaneMessage::VotersRequest { lane: member.get_lane() };
                 outbox.send_message(Endpoint { node, role: Role::Lane }, request);
@@ -115,16 +115,20 @@ impl Lane {
             return;
         }
         self.is_replaced = true;
-        if member.get_log().iter_possible_voters().any(|voter| voter == member.get_id()) {
+        if member.has_fragments()
+            || member.get_log().iter_possible_voters().any(|voter| voter == member.get_id())
+        {
             tracing::info!(lane = %member.get_lane(), %commit_index, "member retired");
             self.renew_identity(context);
+            // No leader fills its holes any more, and they would delay the node's checkpoints for good.
+            self.member.end_fragments(&mut self.output);
         } else if self.is_trimming_blocked() {
             self.member.discard_suffix(context.draw_nonce(), &mut self.output);
         }
     }
 
     pub(super) fn get_readiness(&self) -> Readiness {
-        if !self.has_all_ids() {
+        if !self.has_all_ids() || self.member.has_fragments() {
             Readiness::CopyingIds
         } else if !self.member.is_listed() {
             Readiness::Unlisted

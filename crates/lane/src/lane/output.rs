@@ -1,7 +1,7 @@
 //! Turns the output of a lane's member into work for the network, the disk and the ID index.
 
 use lanecast_protocol::{
-    ConsensusMessage, Endpoint, LaneMessage, LogIndex, Role, Timestamp, WalRecord,
+    ConsensusMessage, Endpoint, Entry, LaneMessage, LogIndex, Role, Timestamp, WalRecord,
 };
 
 use super::Lane;
@@ -19,16 +19,20 @@ impl Lane {
     ) -> Option<LogIndex> {
         let (limits, synced_records) = (context.limits, context.synced_records);
         let lane = self.member.get_lane();
+        let mut start_read = |consumer, first_index, last_index, bytes_max| {
+            let is_paced = false;
+            let read = DiskRead { lane, first_index, last_index, bytes_max, consumer, is_paced };
+            effects.disk_reads.push(read);
+        };
+        self.limit_backlogs(now, context);
+        self.member.read_backlogs(|peer, first, last| {
+            start_read(Consumer::Backlog(peer.node), first, last, peer.get_backlog_bytes_max());
+        });
         self.member.send_appends(limits.window_bytes, &mut self.output, |peer, first, last| {
-            let consumer = Consumer::Follower(peer.node);
-            effects.disk_reads.push(DiskRead {
-                lane,
-                first_index: first,
-                last_index: last,
-                bytes_max: peer.get_message_bytes_max(),
-                consumer,
-                is_paced: false,
-            });
+            // The window is closed only if these are live entries, which a small cache has evicted.
+            let bytes_max = Some(peer.get_backlog_bytes_max()).filter(|&bytes| bytes > 0);
+            let bytes_max = bytes_max.unwrap_or(peer.get_message_bytes_max());
+            start_read(Consumer::Follower(peer.node), first, last, bytes_max);
         });
         self.record_syncs(now, context);
         self.issue_id_commands(&mut effects.id_commands);
@@ -38,7 +42,9 @@ impl Lane {
         for (node, message) in self.output.messages.drain(..) {
             let destination = Endpoint { node, role: Role::Lane };
             let queue = match message {
-                ConsensusMessage::Synced { .. } => &mut context.deferred_messages,
+                ConsensusMessage::Synced { .. } | ConsensusMessage::FragmentSynced { .. } => {
+                    &mut context.deferred_messages
+                }
                 _ => &mut effects.outbox.messages,
             };
             queue.push((
@@ -48,13 +54,16 @@ impl Lane {
             ));
         }
         if !self.output.records.is_empty() {
-            let entry_bytes = self.output.records.iter().map(|record| match record {
-                WalRecord::Entry(entry) => entry.estimate_bytes(),
-                _ => 0,
-            });
-            let (token, byte_count) = (self.member.create_sync_token(), entry_bytes.sum());
+            let (token, mut byte_count) = (self.member.create_sync_token(), 0);
+            for record in &self.output.records {
+                let entry_bytes = record.as_entry().map_or(0, Entry::estimate_bytes);
+                byte_count += entry_bytes;
+                if matches!(record, WalRecord::FragmentEntry(_)) {
+                    self.fragment_growth_bytes += entry_bytes;
+                }
+            }
             self.unsynced_bytes += byte_count;
-            let is_entry = |record: &WalRecord| matches!(record, WalRecord::Entry(_));
+            let is_entry = |record: &WalRecord| record.as_entry().is_some();
             if !self.member.is_leader() && self.output.records.iter().all(is_entry) {
                 context.group_commit.record_append(now, lane);
             } else {
@@ -75,12 +84,13 @@ impl Lane {
                 self.id_tracker.handle_checkpoint(checkpoint, commands);
             }
         }
-        while self.member.get_log().get_applied_index() < self.member.get_log().get_synced_index()
+        while self.member.get_contiguous_log().get_applied_index()
+            < self.member.get_contiguous_log().get_synced_index()
             && let Some(entry) = self.member.take_next_committed()
         {
             self.id_tracker.handle_committed(entry, commands);
         }
-        let (lane, log) = (self.member.get_lane(), self.member.get_log());
+        let (lane, log) = (self.member.get_lane(), self.member.get_contiguous_log());
         let horizon = self.id_tracker.get_horizon();
         if log.get_applied_index() <= log.get_synced_index()
             && self.backfill.raise_synced_horizon(horizon)

@@ -22,6 +22,7 @@ impl Lane {
                 Timeliness::OnTime
             }
         });
+        self.offer_fragments(now);
     }
 
     /// Returns whether this node's messages reach a healthy member late. Its own egress then delays the commits, and a
@@ -38,13 +39,15 @@ impl Lane {
     }
 
     /// Returns the number of committed entries that this follower lacks, or zero if they are only live traffic.
+    /// It is zero with fragments too, which gives their lane priority: they delay the node's checkpoints.
     pub fn count_backlog_entries(&self) -> u64 {
-        self.member.get_log().count_backlog_entries(self.leader_commit_index)
+        let count = self.member.get_log().count_backlog_entries(self.leader_commit_index);
+        if self.member.has_fragments() { 0 } else { count }
     }
 
     /// Hides the entries after `last_round` from feeds, provided that another member hides none.
     pub fn limit_feeds(&mut self, last_round: Option<Round>, context: &HostContext) {
-        let (log, leader) = (self.member.get_log(), self.member.get_leader());
+        let (log, leader) = (self.member.get_contiguous_log(), self.member.get_leader());
         // A degraded leader hides entries only if it has a healthy follower.
         let can_feed = |node| {
             context.peers.find_live_report(node).is_some_and(|report| {
@@ -60,7 +63,7 @@ impl Lane {
 
     /// Returns the last entry that feeds may send.
     pub fn get_feed_end_index(&self) -> LogIndex {
-        let last_index = self.member.get_log().get_last().id.index;
+        let last_index = self.member.get_contiguous_log().get_last().id.index;
         self.feed_end_index.map_or(last_index, |index| index.min(last_index))
     }
 }

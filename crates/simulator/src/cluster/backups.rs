@@ -12,7 +12,7 @@ use lanecast_protocol::{
 use rand::RngExt;
 
 use super::{Cluster, to_index};
-use crate::oracle::Oracle;
+use crate::oracle::{Oracle, get_log_ends};
 use crate::{DiskSnapshot, Envelope, RareState, RestoreMode};
 
 /// No message or request to the archive is in flight for longer in a healthy network.
@@ -91,11 +91,13 @@ impl Cluster {
 
     fn inspect_directory(&mut self, config: &ClusterConfig, node: NodeId) -> Inventory {
         let options = self.build_storage_options(node);
-        let backup = BackupDirectory::open(config, node, &options)
-            .and_then(|directory| directory.build_inventory())
+        let (backup, log_ends) = BackupDirectory::open(config, node, &options)
+            .and_then(|directory| {
+                let log_ends = Vec::from_iter(directory.iter_members().map(get_log_ends));
+                Ok((directory.build_inventory()?, log_ends))
+            })
             .expect("the backup is intact");
-        let log_ends = backup.logs.iter().map(|log| (log.get_lane(), log.get_last().id));
-        self.oracle.check_recovery(node, &Vec::from_iter(log_ends));
+        self.oracle.check_recovery(node, &log_ends);
         let nonce = RestoreNonce::new(options.disk.clone(), options.path);
         let token = nonce.store_nonce(self.random.random()).expect("the disk is healthy");
         let (cluster_id, epoch) = (config.cluster_id, config.get_epoch());

@@ -103,6 +103,7 @@ impl Cluster {
             && host.iter_members().filter(|member| !member.is_retired()).all(|member| {
                 let (log, id) = (member.get_log(), member.get_id());
                 member.is_voter()
+                    && !member.has_fragments()
                     && log
                         .get_point(log.get_synced_index())
                         .is_some_and(|point| point.term == member.get_term())

@@ -23,6 +23,7 @@ use super::roles::{LaneRole, Process};
 use super::{Cluster, to_index};
 use crate::clock::Clock;
 use crate::disk::{DATA_PATH, DiskWorkers, NodeDisk};
+use crate::oracle::get_log_ends;
 use crate::scheduler::Event;
 use crate::{Random, RareState, Topology, trace};
 
@@ -341,15 +342,13 @@ impl Cluster {
             _ => Some(lanecast_ledger::PAYLOAD_SPLIT),
         };
         let host = LaneHost::new(config, node, recovery, hasher, payload_split, seed, now);
-        let log_ends =
-            host.iter_members().map(|member| (member.get_lane(), member.get_log().get_last().id));
-        let log_ends: Vec<_> = log_ends.collect();
+        let log_ends = Vec::from_iter(host.iter_members().map(get_log_ends));
         self.oracle.check_recovery(node.id, &log_ends);
 
         let is_packed = old_files.iter().any(|file| file.0.extension() == Some("pack".as_ref()));
         self.oracle.coverage.record_if(RareState::RecoveryAfterPackedSegment, is_packed);
         let mut files = old_files.iter().zip(disk.list_wal_files());
-        let is_torn = log_ends.iter().any(|(_, end)| end.index.0 > 0)
+        let is_torn = log_ends.iter().any(|(_, (end, _))| end.index.0 > 0)
             && files.any(|(old, new)| old.0 == new.0 && old.1 > new.1);
         self.oracle.coverage.record_if(RareState::TornWrite, is_torn);
         Ok((LaneRole::new(host, DiskWorkers::new(node.id, hasher, storage)), generation))

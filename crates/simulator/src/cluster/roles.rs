@@ -76,7 +76,8 @@ impl LaneRole {
             if mem::replace(checked_index, index) != index {
                 let point = member.get_log().get_point(index).expect("the commit index is cached");
                 oracle.observe_commit(member.get_lane(), point.id);
-                oracle.check_first_index(member.get_lane(), member.get_log().get_first_index());
+                let first_index = member.get_contiguous_log().get_first_index();
+                oracle.check_first_index(member.get_lane(), first_index);
             }
         }
     }

@@ -2,38 +2,95 @@
 
 use std::mem;
 
+use lanecast_lane::consensus::Member;
 use lanecast_protocol::{EntryId, Incarnation, LaneId, MemberId, NodeId, WalRecord};
 
 use super::Oracle;
 use super::logs::LaneObservations;
 use crate::RareState;
 
+/// The effect of one record.
+#[derive(Clone)]
+enum LogChange {
+    /// Consecutive entries of the contiguous log.
+    Entries(Vec<EntryId>),
+    FragmentStart(EntryId),
+    FragmentEntry(EntryId),
+    FragmentsEnd,
+}
+
+/// The last entry of a lane's contiguous log, and that of its last fragment.
+type LogEnds = (EntryId, Option<EntryId>);
+
+/// Returns what [`Oracle::check_recovery`] needs of `member`.
+pub fn get_log_ends(member: &Member) -> (LaneId, LogEnds) {
+    let fragment_end = member.has_fragments().then(|| member.get_log().get_last().id);
+    (member.get_lane(), (member.get_contiguous_log().get_last().id, fragment_end))
+}
+
 /// The synced logs of one disk.
 #[derive(Clone)]
 pub struct DiskLogs {
     /// Indexed by lane, then by log index from 1.
     lanes: Vec<Vec<EntryId>>,
-    /// The records of a sync that has begun, each as the consecutive entries that it represents.
-    /// After a crash, any prefix of them may be on the disk.
-    unsynced: Vec<(LaneId, Vec<EntryId>)>,
+    /// Indexed by lane. Each fragment starts with the entry before it, which it does not hold.
+    fragments: Vec<Vec<Vec<EntryId>>>,
+    /// The records of a sync that has begun. After a crash, any prefix of them may be on the disk.
+    unsynced: Vec<(LaneId, LogChange)>,
     incarnation: Option<Incarnation>,
 }
 
 impl DiskLogs {
     pub fn new(lane_count: usize) -> DiskLogs {
-        DiskLogs { lanes: vec![Vec::new(); lane_count], unsynced: Vec::new(), incarnation: None }
+        DiskLogs {
+            lanes: vec![Vec::new(); lane_count],
+            fragments: vec![Vec::new(); lane_count],
+            unsynced: Vec::new(),
+            incarnation: None,
+        }
     }
 
     fn contains(&self, lane: LaneId, id: EntryId) -> bool {
         self.lanes[lane.to_index()].get(id.index.0 as usize - 1) == Some(&id)
+            || self.fragments[lane.to_index()].iter().any(|ids| {
+                let offset = id.index.0.saturating_sub(ids[0].index.0) as usize;
+                offset > 0 && ids.get(offset) == Some(&id)
+            })
+    }
+
+    fn get_ends(&self, lane: LaneId) -> LogEnds {
+        let fragment_end = self.fragments[lane.to_index()].last().and_then(|ids| ids.last());
+        (self.lanes[lane.to_index()].last().copied().unwrap_or_default(), fragment_end.copied())
+    }
+
+    /// Returns the entries that `change` removes from the disk.
+    fn apply_change(&mut self, lane: LaneId, change: LogChange) -> Vec<EntryId> {
+        let fragments = &mut self.fragments[lane.to_index()];
+        let mut removed_ids = match change {
+            LogChange::Entries(ids) => self.put_entries(lane, &ids),
+            LogChange::FragmentStart(id) => {
+                fragments.push(vec![id]);
+                Vec::new()
+            }
+            LogChange::FragmentEntry(id) => {
+                let ids = fragments.last_mut().expect("the lane has a fragment");
+                let replaced_ids = ids.split_off((id.index.0 - ids[0].index.0) as usize);
+                ids.push(id);
+                replaced_ids
+            }
+            LogChange::FragmentsEnd => {
+                mem::take(fragments).into_iter().flat_map(|ids| ids.into_iter().skip(1)).collect()
+            }
+        };
+        removed_ids.retain(|&id| !self.contains(lane, id));
+        removed_ids
     }
 
     /// Returns the entries that `ids` replace.
     fn put_entries(&mut self, lane: LaneId, ids: &[EntryId]) -> Vec<EntryId> {
         let log = &mut self.lanes[lane.to_index()];
-        let mut replaced_ids = log.split_off(ids.first().map_or(0, |id| id.index.0 as usize - 1));
+        let replaced_ids = log.split_off(ids.first().map_or(0, |id| id.index.0 as usize - 1));
         log.extend(ids);
-        replaced_ids.retain(|id| log.get(id.index.0 as usize - 1) != Some(id));
         replaced_ids
     }
 }
@@ -68,13 +125,22 @@ impl Oracle {
         for record in records {
             match record {
                 WalRecord::Entry(entry) => {
-                    logs.unsynced.push((entry.lane, vec![entry.compute_id()]))
+                    logs.unsynced.push((entry.lane, LogChange::Entries(vec![entry.compute_id()])))
+                }
+                WalRecord::FragmentStart(checkpoint) => logs
+                    .unsynced
+                    .push((checkpoint.lane, LogChange::FragmentStart(checkpoint.point.id))),
+                WalRecord::FragmentEntry(entry) => {
+                    logs.unsynced.push((entry.lane, LogChange::FragmentEntry(entry.compute_id())))
+                }
+                &WalRecord::FragmentsEnd { lane } => {
+                    logs.unsynced.push((lane, LogChange::FragmentsEnd))
                 }
                 WalRecord::Checkpoint(checkpoint) => {
                     let ids = &self.lanes[checkpoint.lane.to_index()].committed_ids;
                     logs.unsynced.push((
                         checkpoint.lane,
-                        ids[..checkpoint.point.id.index.0 as usize].to_vec(),
+                        LogChange::Entries(ids[..checkpoint.point.id.index.0 as usize].to_vec()),
                     ));
                 }
                 &WalRecord::Identity { incarnation, .. } => {
@@ -90,8 +156,8 @@ impl Oracle {
 
     pub fn finish_sync(&mut self, node: NodeId) {
         let logs = &mut self.disks[usize::from(node.0)].current;
-        for (lane, ids) in mem::take(&mut logs.unsynced) {
-            let replaced_ids = logs.put_entries(lane, &ids);
+        for (lane, change) in mem::take(&mut logs.unsynced) {
+            let replaced_ids = logs.apply_change(lane, change);
             let history = &self.lanes[lane.to_index()];
             let mut replaced = replaced_ids.iter().filter_map(|&id| history.find_entry(id));
             let has_change = replaced.any(|entry| entry.voters.is_some());
@@ -101,21 +167,22 @@ impl Oracle {
     }
 
     /// Checks that recovery found all that `node` had synced. `log_ends` is what it found.
-    pub fn check_recovery(&mut self, node: NodeId, log_ends: &[(LaneId, EntryId)]) {
+    pub fn check_recovery(&mut self, node: NodeId, log_ends: &[(LaneId, LogEnds)]) {
         let logs = &mut self.disks[usize::from(node.0)].current;
         let mut unsynced = mem::take(&mut logs.unsynced).into_iter();
         let find_difference = |logs: &DiskLogs| {
-            let get_end = |lane: LaneId| logs.lanes[lane.to_index()].last().copied();
-            let ends = log_ends.iter().map(|&(lane, id)| (lane, id, get_end(lane)));
-            ends.into_iter().find(|&(_, id, expected_id)| id != expected_id.unwrap_or_default())
+            let mut ends = log_ends.iter().map(|&(lane, ends)| (lane, ends, logs.get_ends(lane)));
+            ends.find(|&(_, ends, expected_ends)| ends != expected_ends)
         };
         let difference = find_difference(logs);
         self.coverage.record_if(RareState::UnsyncedWriteSurvived, difference.is_some());
         while find_difference(logs).is_some()
-            && let Some((lane, ids)) = unsynced.next()
+            && let Some((lane, change)) = unsynced.next()
         {
-            logs.put_entries(lane, &ids);
+            logs.apply_change(lane, change);
         }
+        let has_fragments = log_ends.iter().any(|(_, ends)| ends.1.is_some());
+        self.coverage.record_if(RareState::RecoveryWithFragments, has_fragments);
         require!(
             find_difference(logs).is_none(),
             "P1",

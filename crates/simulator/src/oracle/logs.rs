@@ -92,7 +92,14 @@ impl Oracle {
                     let is_adopted = term.get_owner() == node && entry.term < term;
                     self.coverage.record_if(RareState::AdoptedVoteSuffix, is_adopted);
                 }
+                WalRecord::FragmentEntry(entry) => {
+                    self.lanes[entry.lane.to_index()].add_entry(entry)
+                }
                 WalRecord::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint),
+                WalRecord::FragmentStart(checkpoint) => {
+                    self.observe_commit(checkpoint.lane, checkpoint.point.id);
+                    self.coverage.record_if(RareState::BacklogDeferred, true);
+                }
                 _ => {}
             }
         }

@@ -38,6 +38,7 @@ use lanecast_protocol::{
 use crate::Coverage;
 pub(crate) use answers::PostingKey;
 pub(crate) use disks::DiskLogs;
+pub use disks::get_log_ends;
 pub use order::OrderedTransaction;
 
 #[derive(Clone)]

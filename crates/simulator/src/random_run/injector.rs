@@ -15,6 +15,7 @@ use rand::RngExt;
 use super::faults::FAULT_KINDS;
 use super::fleet::inject_fleet_faults;
 use super::history::inject_history_fault;
+use super::holes::open_hole;
 use super::{choose_item, draw_duration};
 use crate::{Cluster, DiskSnapshot, Random};
 
@@ -62,16 +63,20 @@ impl<'a> FaultInjector<'a> {
 
     /// Injects faults for a few seconds, then ends them all. Each run uses a random subset of the
     /// kinds, so that some runs combine a few kinds many times.
-    pub fn inject_faults(mut self) {
+    pub fn inject_faults(mut self, opens_holes: bool) {
         let kind_count = choose_item(self.random, &[2, 4, 8, 32]);
         let kinds: Vec<_> =
             (0..kind_count).map(|_| choose_item(self.random, FAULT_KINDS)).collect();
         let start_ms = choose_item(self.random, &[0, 500, 500, 500, 500]);
         self.run_until(Duration::from_millis(start_ms), |_| false);
-        let end_time = self.cluster.get_time() + draw_duration(self.random, 1500, 12_000);
+        let duration = draw_duration(self.random, 1500, 12_000) * if opens_holes { 2 } else { 1 };
+        let end_time = self.cluster.get_time() + duration;
         let gap_ms_max = choose_item(self.random, &[100, 400, 400, 1600]);
         while self.cluster.get_time() < end_time {
             self.take_snapshot();
+            if opens_holes && self.random.random_bool(0.4) {
+                open_hole(&mut self);
+            }
             let node = self.wait_for_target(gap_ms_max);
             choose_item(self.random, &kinds)(&mut self, node);
             inject_history_fault(&mut self);

@@ -3,6 +3,7 @@
 mod faults;
 mod fleet;
 mod history;
+mod holes;
 mod injector;
 mod liveness;
 mod moves;
@@ -17,6 +18,7 @@ use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use crate::{Cluster, Coverage, Random};
+pub use holes::FIRST_HOLE_SEED;
 use injector::FaultInjector;
 
 /// What a passed run did.
@@ -55,7 +57,7 @@ pub fn run_seed(seed: u64) -> RunReport {
         cluster.enable_control_load();
     }
     cluster.start_load(load);
-    FaultInjector::new(&mut cluster, &mut random).inject_faults();
+    FaultInjector::new(&mut cluster, &mut random).inject_faults(seed >= FIRST_HOLE_SEED);
     let resumption_time = liveness::check_liveness(&mut cluster, load, &mut random);
     if seed % 7 < 2 {
         persistent_fault::check_persistent_fault(&mut cluster, load, &mut random);

@@ -83,12 +83,22 @@ fn designated_successor_that_is_catching_up_delays_no_election() {
 #[test]
 fn only_running_follower_gets_its_backlog_before_the_commits_count_as_stalled() {
     let mut cluster = start_catch_up(2, NodeLimits::default());
+    use_consensus_of_version_3(&mut cluster);
     let [_, follower, lagging] = get_members(&cluster);
     let sizes = record_append_sizes(&mut cluster, lagging);
     cluster.crash_node(follower);
     cluster.run_for(SECOND / 4);
     let sent_bytes = sizes.take().iter().sum::<usize>();
     assert!(sent_bytes > 48 * MIB, "sent_bytes={sent_bytes}");
+    assert_recovery(&mut cluster);
+}
+
+#[test]
+fn only_running_follower_commits_before_the_commits_count_as_stalled() {
+    let mut cluster = start_catch_up(2, NodeLimits::default());
+    cluster.crash_node(get_members(&cluster)[1]);
+    let time = measure_delivery(&mut cluster);
+    assert!(time < SECOND / 4, "time={time:?}");
     assert_recovery(&mut cluster);
 }
 

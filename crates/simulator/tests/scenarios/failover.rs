@@ -266,6 +266,7 @@ fn crash_leader_beside_backlog() -> (Cluster, NodeId) {
 #[test]
 fn voter_that_the_order_waits_for_gets_its_backlog_without_pacing() {
     let (mut cluster, lagging) = crash_leader_beside_backlog();
+    use_consensus_of_version_3(&mut cluster);
     // The lane stalls for long enough before the voter states where its log ends.
     let filter = cluster.add_filter(|envelope| match envelope.message {
         NodeMessage::Lane(LaneMessage::Consensus {
@@ -296,9 +297,7 @@ fn voter_that_the_order_waits_for_gets_its_backlog_without_pacing() {
     measure_delivery(&mut cluster);
 }
 
-/// An open bug; see `journal/bug-lagging-voter-delays-failover.md`.
 #[test]
-#[should_panic(expected = "timeout=2s waiting until each lane delivers")]
 fn crash_beside_a_voter_whose_disk_needs_seconds_for_its_backlog_delays_no_delivery() {
     let (mut cluster, lagging) = crash_leader_beside_backlog();
     let limits = NodeLimits { disk_bytes_per_s: Some(4 << 20), ..NodeLimits::default() };

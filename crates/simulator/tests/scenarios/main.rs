@@ -28,6 +28,7 @@ mod fan_out;
 mod full_disks;
 mod gateway_changes;
 mod gateway_failover;
+mod holes;
 mod installation;
 mod laggards;
 mod large_cluster;

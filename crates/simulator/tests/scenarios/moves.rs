@@ -700,3 +700,68 @@ fn member_that_is_rolled_back_to_its_retirement_does_not_get_the_vote_back() {
     confirm_waiting_disks(&mut cluster, &intact_nodes);
     assert_ids_survive(&mut cluster);
 }
+
+/// Each new member needs the other's answer for the lane that it has, and joins a lane only after its own check.
+#[test]
+fn two_new_members_of_each_others_lanes_finish_their_disk_checks_after_a_reboot() {
+    let topology = Topology { lane_count: 2, lane_node_count: 6, ..Topology::default() };
+    let mut cluster = Cluster::start(separate_roles(topology), 1);
+    let lanes: [_; 2] = cluster.list_lanes().try_into().unwrap();
+    let [first, second] = lanes.map(|lane| cluster.list_members(lane));
+    assert!(first.iter().all(|node| !second.contains(node)), "{first:?} {second:?}");
+    cluster.list_nodes().into_iter().for_each(|node| cluster.cut_power(node));
+    cluster.move_member(lanes[0], first[2], second[1]);
+    cluster.move_member(lanes[1], second[2], first[1]);
+    cluster.distribute_config();
+    cluster.list_nodes().into_iter().for_each(|node| cluster.start_node(node));
+    cluster.wait_until(TIMEOUT, "both moves end", Cluster::are_moves_complete);
+    measure_delivery(&mut cluster);
+}
+
+/// An open bug; see `journal/bugs/moves-that-stop-a-lane.md`.
+#[test]
+#[should_panic(expected = "the intact disks elect no leader")]
+fn new_member_of_a_cancelled_move_keeps_its_vote_after_a_reboot() {
+    let mut cluster = start_cluster(HistoryPolicy::Keep);
+    let [from, emptied, holder] = get_members(&cluster);
+    replicate_change_to(&mut cluster, 4, holder);
+    let to = start_move(&mut cluster, from);
+    cluster.wait_until(TIMEOUT, "the addition arrives", |cluster| {
+        cluster.find_member(holder, LANE).unwrap().has_surplus_voter()
+    });
+    cluster.cut_power(to);
+    cluster.wipe_disk(emptied);
+    cluster.move_member(LANE, to, from);
+    cluster.distribute_config();
+    cluster.heal_all();
+    cluster.run_for(2 * SECOND);
+    cluster.confirm_disk(to);
+    let commit_count = cluster.get_committed_entries(LANE).len();
+    cluster.run_for(3 * SECOND);
+    let has_committed = cluster.get_committed_entries(LANE).len() > commit_count;
+    assert!(has_committed, "the intact disks elect no leader");
+}
+
+/// An open bug; see `journal/bugs/moves-that-stop-a-lane.md`. The second move ends the joint configuration.
+#[test]
+#[should_panic(expected = "the two other regions have no leader")]
+fn loss_of_a_region_after_a_cancelled_racing_move_leaves_a_majority() {
+    let mut cluster = start_cluster(HistoryPolicy::Keep);
+    let [from, second, third] = get_members(&cluster);
+    let to = start_move(&mut cluster, from);
+    wait_until_leader_has_voters(&mut cluster, 4);
+    cluster.move_member(LANE, second, from);
+    cluster.distribute_config();
+    let has_plain_voters = |cluster: &Cluster, node| {
+        cluster.find_member(node, LANE).unwrap().get_log().get_weighted_voters().len() == 4
+    };
+    cluster.wait_until(TIMEOUT, "the weights end", |cluster| has_plain_voters(cluster, from));
+    cluster.move_member(LANE, from, second);
+    cluster.distribute_config();
+    cluster.wait_until(TIMEOUT, "that change arrives", |cluster| {
+        has_plain_voters(cluster, second) && has_plain_voters(cluster, third)
+    });
+    [from, to].into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.find_leader(LANE).is_some(), "the two other regions have no leader");
+}

@@ -145,11 +145,10 @@ fn starved_follower_catches_up_first_in_the_lane_that_has_lost_a_member() {
     assert!(gap < backlog_time / 2 + SECOND / 2, "gap={gap:?} backlog_time={backlog_time:?}");
 }
 
-/// An open bug; see `journal/append-limits.md`.
 #[test]
-#[should_panic(expected = "the order waited for the backlog")]
 fn crash_beside_a_member_that_has_long_been_starved_delays_no_delivery() {
     let (gap, _) = measure_gap_beside_backlog(14 * SECOND);
+    println!("gap={gap:?}");
     assert!(gap < DELIVERY_TIME_MAX, "the order waited for the backlog: gap={gap:?}");
 }
 

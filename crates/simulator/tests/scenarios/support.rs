@@ -7,8 +7,8 @@ use std::time::Duration;
 use lanecast_client_core::ClientOptions;
 use lanecast_ledger::{AccountId, Operation};
 use lanecast_protocol::{
-    ClientId, ConsensusMessage, Entry, HistoryPolicy, LaneId, LaneMessage, NodeId, NodeMessage,
-    ResultCode, RetentionConfig, Role, SubmitStatus, Term,
+    ClientId, ClusterVersion, ConsensusMessage, Entry, HistoryPolicy, LaneId, LaneMessage, NodeId,
+    NodeMessage, ResultCode, RetentionConfig, Role, SubmitStatus, Term,
 };
 use lanecast_simulator::{
     CallId, ClientHandle, ClientSetup, Cluster, Delivery, Envelope, Topology,
@@ -234,6 +234,16 @@ pub fn measure_gap(cluster: &mut Cluster, replicas: &[NodeId], duration: Duratio
         }
     }
     gap
+}
+
+/// Drops the consensus messages that the transport drops below cluster version 4, so no voter defers its backlog.
+pub fn use_consensus_of_version_3(cluster: &mut Cluster) {
+    cluster.add_filter(|envelope| {
+        let is_dropped =
+            matches!(envelope.message, NodeMessage::Lane(LaneMessage::Consensus { .. }))
+                && envelope.message.clone().convert_to_version(ClusterVersion(3)).is_none();
+        if is_dropped { Delivery::Drop } else { Delivery::Deliver }
+    });
 }
 
 pub fn count_entry_bytes(entries: &[Entry]) -> usize {

@@ -19,6 +19,8 @@ use crate::{DataDirectory, NodeIdentity};
 const MAGIC: &[u8; 8] = b"LANE-WAL";
 /// Version 3 is the same, but has no ID policy; version 2 also no time, and version 1 no compressed batch.
 pub(super) const FORMAT_VERSION: u32 = 4;
+/// The version of the segments from the first record of a fragment on. Release 0.4.0 reads a log until then.
+pub(super) const FRAGMENT_FORMAT_VERSION: u32 = 5;
 const UNCHECKED_READ_BYTES_MAX: u32 = 256 << 10;
 
 /// The offset of a segment's first group.
@@ -128,7 +130,7 @@ impl SegmentDirectory {
     /// Creates the directory and segment 0.
     pub fn initialize(&self) -> Result<(), WalError> {
         self.disk.create_directory(&self.path).add_context("create", &self.path)?;
-        self.create_segment(0).map(drop)
+        self.create_segment(0, FORMAT_VERSION).map(drop)
     }
 
     pub fn lock(&self) -> Result<DirectoryLock, WalError> {
@@ -184,10 +186,14 @@ impl SegmentDirectory {
     }
 
     /// Durably creates a segment without groups, and opens it for appending.
-    pub fn create_segment(&self, sequence: u64) -> Result<Segment, WalError> {
+    pub fn create_segment(&self, sequence: u64, format_version: u32) -> Result<Segment, WalError> {
         let path = self.get_file_path(sequence, FileKind::Groups);
-        write_file_atomically(&*self.disk, &path, &self.encode_header(sequence))
-            .add_context("create", &path)?;
+        write_file_atomically(
+            &*self.disk,
+            &path,
+            &self.encode_versioned_header(sequence, format_version),
+        )
+        .add_context("create", &path)?;
         self.open_segment(sequence, OpenMode::Append)
     }
 
@@ -212,8 +218,8 @@ impl SegmentDirectory {
 
         let NodeIdentity { cluster_id, node_id, .. } = self.identity;
         let version = fields.get_u32_le();
-        if !(1..FORMAT_VERSION).contains(&version) {
-            check_field(segment, "format_version", FORMAT_VERSION, version)?;
+        if !(1..FRAGMENT_FORMAT_VERSION).contains(&version) {
+            check_field(segment, "format_version", FRAGMENT_FORMAT_VERSION, version)?;
         }
         check_field(segment, "cluster_id", cluster_id, ClusterId(fields.get_u128().to_be_bytes()))?;
         check_field(segment, "node_id", node_id.0, fields.get_u16_le())?;
@@ -224,8 +230,12 @@ impl SegmentDirectory {
     }
 
     pub fn encode_header(&self, sequence: u64) -> Vec<u8> {
+        self.encode_versioned_header(sequence, FORMAT_VERSION)
+    }
+
+    fn encode_versioned_header(&self, sequence: u64, format_version: u32) -> Vec<u8> {
         let mut header = MAGIC.to_vec();
-        header.put_u32_le(FORMAT_VERSION);
+        header.put_u32_le(format_version);
         header.put_slice(&self.identity.cluster_id.0);
         header.put_u16_le(self.identity.node_id.0);
         header.put_u64_le(self.directory_id);

@@ -14,7 +14,7 @@ use super::manifest::Manifest;
 use super::reader::WalReader;
 use super::record::LogChange;
 use super::recovery::{OpenSegment, recover_log};
-use super::segment::{FORMAT_VERSION, Segment, SegmentDirectory};
+use super::segment::{FORMAT_VERSION, FRAGMENT_FORMAT_VERSION, Segment, SegmentDirectory};
 use crate::DataDirectory;
 use crate::disk::DirectoryLock;
 
@@ -76,6 +76,8 @@ pub struct Wal {
     directory: Arc<SegmentDirectory>,
     locations: Arc<LocationIndex>,
     open: OpenSegment,
+    /// The version of new segments, which the pending records need.
+    format_version: u32,
     next_segment: Option<NextSegment>,
     pending_records: VecDeque<WalRecord>,
     /// The last index of each lane written since opening, including the group under construction.
@@ -120,6 +122,7 @@ impl Wal {
             options,
             directory,
             locations,
+            format_version: open.format_version.max(FORMAT_VERSION),
             open,
             next_segment: None,
             pending_records: VecDeque::new(),
@@ -146,6 +149,12 @@ impl Wal {
     /// Queues `record` for the next [`Wal::sync`], without copying its batch. The caller limits
     /// how much it queues.
     pub fn append(&mut self, record: WalRecord) {
+        if matches!(record, WalRecord::FragmentStart(_))
+            && self.format_version < FRAGMENT_FORMAT_VERSION
+        {
+            self.format_version = FRAGMENT_FORMAT_VERSION;
+            self.discard_next_segment();
+        }
         self.pending_records.push_back(record);
     }
 
@@ -165,7 +174,7 @@ impl Wal {
 
     fn commit_group(&mut self) -> Result<(), WalError> {
         // A segment of an earlier format is sealed by a group without records.
-        let is_outdated = self.open.format_version < FORMAT_VERSION;
+        let is_outdated = self.open.format_version < self.format_version;
         self.group_changes.clear();
         let record_count = if is_outdated { 0 } else { self.fill_group()? };
         let is_sparse = self.has_reached_sparse_limit();
@@ -188,7 +197,8 @@ impl Wal {
 
         if let Some(segment) = successor {
             self.locations.start_segment(segment.sequence);
-            self.open = OpenSegment::new(segment);
+            self.open =
+                OpenSegment { format_version: self.format_version, ..OpenSegment::new(segment) };
         }
         Ok(())
     }
@@ -203,7 +213,7 @@ impl Wal {
                 break;
             };
             // After the copy into the group, so that the stored checksum covers verified bytes.
-            if let WalRecord::Entry(entry) = record
+            if let Some(entry) = record.as_entry()
                 && !entry.has_valid_content()
             {
                 return Err(WalError::CorruptEntry { lane: entry.lane, index: entry.index });
@@ -215,6 +225,8 @@ impl Wal {
                 *last_index = change.check_continuity(*last_index)?;
                 self.open.count_change(&change);
                 self.group_changes.push(change);
+            } else if let WalRecord::FragmentEntry(entry) = record {
+                self.open.batch_bytes += entry.batch.as_bytes().len() as u64;
             }
             self.pending_records.pop_front();
         }
@@ -239,7 +251,8 @@ impl Wal {
     /// Starts to create the next segment.
     fn prepare_segment(&self) -> Result<NextSegment, WalError> {
         let (directory, sequence) = (Arc::clone(&self.directory), self.open.segment.sequence);
-        let prepare = move || directory.create_segment(sequence + 1);
+        let format_version = self.format_version;
+        let prepare = move || directory.create_segment(sequence + 1, format_version);
         if !self.options.use_background_thread {
             return prepare().map(NextSegment::Ready);
         }
@@ -247,13 +260,18 @@ impl Wal {
             .map(NextSegment::Preparing)
             .add_context("start a thread for", &self.open.segment.path)
     }
+
+    /// Waits for the thread that prepares the next segment. That segment is unused, so its error is too.
+    fn discard_next_segment(&mut self) {
+        if let Some(next_segment) = self.next_segment.take() {
+            let _ = next_segment.wait_until_ready();
+        }
+    }
 }
 
 impl Drop for Wal {
     fn drop(&mut self) {
-        // The thread must end before the lock is released. Its segment is unused, so its error is too.
-        if let Some(next_segment) = self.next_segment.take() {
-            let _ = next_segment.wait_until_ready();
-        }
+        // The thread must end before the lock is released.
+        self.discard_next_segment();
     }
 }

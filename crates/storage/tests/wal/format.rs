@@ -4,7 +4,8 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use lanecast_protocol::{
-    Batch, CommitTime, Entry, EntryId, LaneId, Round, StoredBatch, Term, WalRecord,
+    Batch, CommitTime, Entry, EntryId, LaneCheckpoint, LaneId, LogIndex, LogPoint, Round,
+    StoredBatch, Term, WalRecord,
 };
 use lanecast_storage::WalOptions;
 use lanecast_storage::disk::SECTOR_BYTES;
@@ -61,6 +62,16 @@ const VERSION_1_FIELDS: [(usize, &[&str]); 3] = [
     ),
 ];
 
+/// The records that version 5 adds.
+const FRAGMENT_RECORDS: [&str; 3] = [
+    // The start of a fragment.
+    "11000000 c6d7fdc2 06 02010700080000000000000000000000",
+    // Its entry.
+    "2b000000 7ba17c33 07 0201080900000000000000002a94529b259872ff0000100000000100000002070069647061796c6f6164",
+    // The end of the fragments.
+    "02000000 dbac4e7a 08 02",
+];
+
 fn build_segment(parts: &[(usize, &[&str])]) -> Vec<u8> {
     let mut segment = vec![0; 2 * SECTOR_BYTES];
     for &(offset, lines) in parts {
@@ -101,6 +112,53 @@ fn segment_of_version_1_is_read_and_sealed_before_a_compressed_batch() {
         assert_eq!((sealing_group.len(), &sealing_group[12..16]), (SECTOR_BYTES, &[0; 4][..]));
         assert_eq!(disk.read_file(&get_segment_path(&directory, 1)).unwrap()[8], 4);
         if is_synced {
+            return assert!(success_count > 4);
+        }
+    }
+}
+
+/// Loses power at each operation of the sync. The log has prepared a successor of version 4 by then.
+#[test]
+fn first_fragment_starts_a_segment_of_version_5() {
+    let (lane, term) = (LaneId(2), Term(1));
+    let point = LogPoint {
+        term,
+        id: EntryId { index: LogIndex(7), ..EntryId::default() },
+        round: Round(8),
+    };
+    let (voters, voters_index, totals, headers) = Default::default();
+    let checkpoint = LaneCheckpoint { lane, point, voters, voters_index, totals, headers };
+    let entry = Entry::new(lane, term, point.id, Round(9), None, build_batch(b"payload", 1));
+    let records = [
+        WalRecord::Term { lane, term },
+        WalRecord::FragmentStart(checkpoint.into()),
+        WalRecord::FragmentEntry(entry),
+        WalRecord::FragmentsEnd { lane },
+    ];
+    let options =
+        WalOptions { segment_bytes: 2000, use_background_thread: false, ..WalOptions::default() };
+    for success_count in 0.. {
+        let (disk, directory) = create_memory_directory();
+        let read_segment =
+            |sequence| disk.read_file(&get_segment_path(&directory, sequence)).unwrap();
+        let mut log = OpenLog::open(&directory, options).unwrap();
+        (0..2).for_each(|_| log.commit_records(&records[..1]).unwrap());
+        assert_eq!(read_segment(1)[8], 4);
+        disk.inject_failure(success_count, ErrorKind::Other);
+        let is_synced = log.commit_records(&records[1..]).is_ok();
+        drop(log);
+        disk.clear_failure();
+        disk.lose_power(&mut StdRng::seed_from_u64(success_count as u64));
+        let mut log = OpenLog::open(&directory, options).unwrap();
+        assert!(!is_synced || log.replayed.len() == 5);
+        log.commit_records(&records[log.replayed.len() - 1..]).unwrap();
+        drop(log);
+        assert_eq!(OpenLog::open(&directory, options).unwrap().replayed[1..], records);
+        let segment = read_segment(1);
+        assert_eq!([read_segment(0)[8], segment[8]], [4, 5]);
+        if is_synced {
+            let expected = FRAGMENT_RECORDS.concat().replace(' ', "");
+            assert_eq!(hex::encode(&segment[SECTOR_BYTES + 24..][..expected.len() / 2]), expected);
             return assert!(success_count > 4);
         }
     }
