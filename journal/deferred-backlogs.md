@@ -40,6 +40,13 @@ each majority with a hole elects a leader after a reboot.
 
 It found no violation of safety. A restart with asynchronous syncs and a batch did not finish in 200 s, so only the random executions combine all three.
 
+## The simulator
+
+Of the first 2,000 ordinary seeds, 28 opened a hole, since their load is light. The seeds from 2⁴⁰ on therefore open holes between their other faults, and the oracle counts a fragment as a copy only of its own entries.
+
+Two of the first 1,200 found a follower that stayed behind for good. It had restarted and merged an old fragment without getting an append, so its reply stated index 0. The leader took that for a reply from before the hole, and kept
+withholding appends. Any reply without fragments now ends that state: `member_that_merges_an_outdated_fragment_gets_the_later_entries`.
+
 ## The queue before the offer
 
 With fragments alone, the gap beside a slow link still exceeded 2 s. The offer, and even the leader's silence, waited behind the backlog that was already in flight: up to 64 MiB per lane.

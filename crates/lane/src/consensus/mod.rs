@@ -268,7 +268,7 @@ impl Member {
             }
             ConsensusMessage::Synced { term, index } => {
                 if let Some(follower) = self.handle_follower_synced(sender, term, index) {
-                    follower.backlog.take_if(|backlog| backlog.end_index <= index);
+                    follower.backlog = None;
                 }
             }
             ConsensusMessage::FragmentSynced {

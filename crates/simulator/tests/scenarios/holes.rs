@@ -167,6 +167,29 @@ fn member_with_a_hole_leads_no_lane_although_the_others_are_draining() {
     assert_recovery(&mut cluster);
 }
 
+/// After its restart, the member states no synced index until it gets an append.
+#[test]
+fn member_that_merges_an_outdated_fragment_gets_the_later_entries() {
+    let (mut cluster, backlog_filter) = start_with_hole(build_single_lane_topology());
+    let [_, follower, lagging] = get_members(&cluster);
+    cluster.start_node(follower);
+    cluster.wait_until(TIMEOUT, "it votes", |cluster| cluster.is_full_voter(follower));
+    cluster.crash_node(lagging);
+    cluster.run_for(2 * SECOND);
+    let append_filter = cluster.add_filter(move |envelope| match &envelope.message {
+        NodeMessage::Lane(LaneMessage::Consensus {
+            message: ConsensusMessage::Append { entries, .. },
+            ..
+        }) if envelope.destination.node == lagging && !entries.is_empty() => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.remove_filter(backlog_filter);
+    cluster.start_node(lagging);
+    cluster.wait_until(TIMEOUT, "the fragments end", |cluster| !has_fragments(cluster, lagging));
+    cluster.remove_filter(append_filter);
+    assert_recovery(&mut cluster);
+}
+
 #[test]
 fn trimmed_hole_is_replaced_by_a_checkpoint() {
     let mut topology = build_trimming_topology(HistoryPolicy::Discard, 1);
