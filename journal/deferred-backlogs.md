@@ -37,6 +37,7 @@ each majority with a hole elects a leader after a reboot.
 |---|---|---|
 | With five members, a voter whose fragment added nothing to a candidate refused its pre-vote, although a third had the entries. Nobody was elected. | `hole_simulation_with_five_members`, within 500,000 steps | A member compares a candidate with its contiguous log. |
 | After a reboot, each member requires the longest log that its disk check has found. If that has a hole, nobody campaigns. | Reading, after the first finding. The check now sets those bounds. | `HoleNotice` tells the peers that this log cannot campaign. |
+| Two followers that had taken turns, with two fragments each, elected nobody. A merge copied an earlier fragment only as far as its holder knew it to be committed, and the peer's next one started a few entries later. | A model reading the change. The random executions had not reached four holes; `alternating_holes` starts with five. | A merge also adopts the rest of such a fragment. |
 
 It found no violation of safety. A restart with asynchronous syncs and a batch did not finish in 200 s, so only the random executions combine all three.
 
@@ -60,7 +61,8 @@ So each backlog now has a window. Simulated gaps in seconds:
 | An offer at once; the piled-up entries before the backlog, in messages of 32 KiB | 0.76 | 1.01 | 1.45 |
 
 - Doubling overshoots: the queue shows one round trip late, when the window has doubled again.
-- The first offers depended on what the leader had sent. With small entries and lost appends it has sent everything, and 50 seeds never opened a hole. They now depend on what the follower has synced.
+- The first offers depended on what the leader had sent. With small entries and lost appends it has sent everything, and 50 seeds never opened a hole. Offers that depended on what the follower had synced
+  went to every follower of a new leader. On a saturated link, one run then had a gap of 2.5 s. They now depend on both that and its last rejection.
 - Below cluster version 4 the window only prolongs the stall: 22 instead of over 48 MiB in the first 250 ms. It is lifted once an append that followed the offer is confirmed without a fragment.
 
 ## What remains

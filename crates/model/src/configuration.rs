@@ -41,8 +41,8 @@ pub(crate) enum Start {
     JointConfiguration,
     /// As `JointConfiguration`, but the addition lists each voter once, as in a log of release 0.2.0.
     SurplusVoter,
-    /// As `Leader`; then the others have committed a batch, and the last node has started a fragment after it.
-    Hole,
+    /// As `Leader`; then the last two nodes have in turn missed a batch and started a fragment, this many times.
+    Holes(u16),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -1,6 +1,6 @@
 //! The actions and properties, and the entry point that checks one configuration.
 
-use lanecast_protocol::{Incarnation, NodeId, Term};
+use lanecast_protocol::{ConsensusMessage, Incarnation, NodeId, Term};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::chooser::ProgressChooser;
@@ -8,7 +8,7 @@ use crate::configuration::{Budget, Configuration, Search, Start};
 use crate::hashed::Hashed;
 use crate::history::{Event, EventSet, Violation};
 use crate::majorities::check_majorities;
-use crate::node::{Input, compute_transition};
+use crate::node::{Envelope, Input, compute_transition};
 use crate::rollback::RollbackCheck;
 use crate::state::{DiskState, State};
 
@@ -111,7 +111,7 @@ impl Model for Configuration {
             let addition = match self.start {
                 Start::JointConfiguration => Some(Input::Promote(NodeId(self.member_count))),
                 Start::SurplusVoter => Some(Input::AddUnweighted(NodeId(self.member_count))),
-                Start::Empty | Start::Leader | Start::Learner | Start::Hole => None,
+                Start::Empty | Start::Leader | Start::Learner | Start::Holes(_) => None,
             };
             if let Some(addition) = addition {
                 self.apply_input(&mut state, NodeId(0), &addition);
@@ -127,16 +127,10 @@ impl Model for Configuration {
             self.run_until_quiescent(&mut state);
             state.network.clear();
         }
-        if self.start == Start::Hole {
-            let node = NodeId(self.member_count - 1);
-            self.apply_input(&mut state, NodeId(0), &Input::AppendBatch);
-            state.network.retain(|envelope| envelope.destination != node);
-            self.run_until_quiescent(&mut state);
-            state.network.clear();
-            self.apply_input(&mut state, NodeId(0), &Input::OfferFragment(node));
-            let offer = Input::Deliver(state.network.remove(0));
-            self.apply_input(&mut state, node, &offer);
-            assert!(state.get_node(node).member.has_fragments(), "node={node} has no hole");
+        if let Start::Holes(hole_count) = self.start {
+            for index in 0..hole_count {
+                self.open_hole(&mut state, NodeId(self.member_count - 1 - index % 2));
+            }
         }
         if let Some(node) = self.faulty_disk.filter(|_| self.budget.old_copies > 0) {
             state.disk = DiskState::HasSpare(Hashed::new(state.get_node(node).copy_disk()));
@@ -342,9 +336,28 @@ impl Configuration {
         state.network = network;
     }
 
+    /// Commits a batch without `node`, which then starts a fragment. No backlog arrives.
+    fn open_hole(&self, state: &mut State, node: NodeId) {
+        self.apply_input(state, NodeId(0), &Input::AppendBatch);
+        self.deliver_messages(state, |envelope| {
+            envelope.destination != node
+                && !matches!(envelope.message, ConsensusMessage::Backlog { .. })
+        });
+        state.network.clear();
+        self.apply_input(state, NodeId(0), &Input::OfferFragment(node));
+        let offer = Input::Deliver(state.network.remove(0));
+        self.apply_input(state, node, &offer);
+        assert!(state.get_node(node).member.has_fragments(), "node={node} has no hole");
+    }
+
     /// Completes all writes and delivers all messages, until that changes nothing.
     fn run_until_quiescent(&self, state: &mut State) {
+        self.deliver_messages(state, |_| true);
+    }
+
+    fn deliver_messages(&self, state: &mut State, is_delivered: impl Fn(&Envelope) -> bool) {
         loop {
+            state.network.retain(|envelope| is_delivered(envelope));
             let mut steps = Vec::new();
             for id in self.iter_nodes() {
                 self.list_inputs(state, id, |input| steps.push((id, input)));

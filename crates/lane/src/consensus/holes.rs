@@ -143,10 +143,13 @@ impl Member {
         while let Some(fragment) = self.find_next_fragment() {
             let (log, base) = (self.get_contiguous_log(), fragment.get_base().id);
             let start_index = log.get_commit_index().max(base.index);
-            if byte_count >= bytes_max
-                || start_index > log.get_commit_index() && !log.contains(base)
-            {
+            if byte_count >= bytes_max {
                 return;
+            } else if start_index > log.get_commit_index() && !log.contains(base) {
+                match self.adopt_earlier_fragment(output) {
+                    true => continue,
+                    false => return,
+                }
             }
             let next_entry = fragment.iter_after(start_index).next();
             let entry = next_entry.filter(|entry| entry.index <= fragment.get_commit_index());
@@ -163,14 +166,35 @@ impl Member {
         // A last fragment without this entry ends before it, or conflicts with the committed log.
         let commit = self.get_contiguous_log().get_commit_point().id;
         if self.log.contains(commit) {
-            for entry in Vec::from_iter(self.log.iter_after(commit.index).cloned()) {
-                if !self.get_contiguous_log().contains(entry.compute_id()) {
-                    self.write_entry(LogPart::Contiguous, entry, output);
-                }
-            }
+            self.copy_entries(self.log.iter_after(commit.index).cloned().collect(), output);
         }
         tracing::info!(lane = %self.lane, commit_index = %commit.index, "backlog merged");
         self.end_fragments(output);
+    }
+
+    /// Copies the rest of a fragment that the contiguous log has reached, if that is more up to date. Those entries may
+    /// have been committed without this member's knowledge, and a peer's fragment may start after them.
+    fn adopt_earlier_fragment(&mut self, output: &mut MemberOutput) -> bool {
+        let log = self.get_contiguous_log();
+        let (commit, end) = (log.get_commit_point().id, log.get_last().to_log_end());
+        let Some(fragment) = (self.iter_fragments())
+            .find(|fragment| fragment.contains(commit) && fragment.get_last().to_log_end() > end)
+        else {
+            return false;
+        };
+        let entries = Vec::from_iter(fragment.iter_after(commit.index).cloned());
+        let record_count = output.records.len();
+        self.copy_entries(entries, output);
+        output.records.len() > record_count
+    }
+
+    /// Requires that `entries` follow the commit index of the contiguous log.
+    fn copy_entries(&mut self, entries: Vec<Entry>, output: &mut MemberOutput) {
+        for entry in entries {
+            if !self.get_contiguous_log().contains(entry.compute_id()) {
+                self.write_entry(LogPart::Contiguous, entry, output);
+            }
+        }
     }
 
     /// Makes the contiguous log the only one. That must hold each entry of the fragments that may be committed,

@@ -46,6 +46,8 @@ pub struct FollowerProgress {
     /// The follower has synced the leader's log through this index.
     pub synced_index: LogIndex,
     next_index: LogIndex,
+    /// Where the appends have started, at the election or at the last rewind.
+    start_index: LogIndex,
     /// The number of times that `next_index` was lowered. A `Rejected` reply with an older count is
     /// ignored, so one lost append causes one rewind.
     rewind_count: u32,
@@ -71,6 +73,7 @@ impl FollowerProgress {
             first_reply_index: LogIndex(0),
             synced_index: LogIndex(0),
             next_index,
+            start_index: next_index,
             rewind_count: 0,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
@@ -91,6 +94,11 @@ impl FollowerProgress {
     /// reply. Delayed replies of an earlier incarnation cannot, so they remove no live voter.
     pub fn is_incarnation_current(&self) -> bool {
         self.synced_index > self.first_reply_index
+    }
+
+    /// Returns the first entry that the follower may lack, unless it has yet to reject an append.
+    pub fn get_missing_index(&self) -> LogIndex {
+        self.start_index.max(self.synced_index.next())
     }
 
     pub fn get_sent_index(&self) -> LogIndex {
@@ -313,6 +321,7 @@ impl Member {
             return;
         }
         follower.next_index = common_index.max(follower.synced_index).next();
+        follower.start_index = follower.next_index;
         follower.rewind_count += 1;
         follower.in_flight.clear();
         follower.in_flight_bytes = 0;

@@ -52,7 +52,7 @@ impl Lane {
         leadership.backlogs.retain(|&node, _| member.find_follower(node).is_some());
         for follower in member.get_followers() {
             let node = follower.node;
-            let is_blocking = log.is_historical(follower.synced_index.next())
+            let is_blocking = log.is_historical(follower.get_missing_index())
                 && follower.get_member_id().is_some_and(|id| log.get_voters().contains(&id))
                 && self.pacer.iter_demands().any(|demand| demand == (node, AppendDemand::Required));
             let sender = leadership.backlogs.entry(node).or_default();

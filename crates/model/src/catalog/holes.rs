@@ -3,7 +3,7 @@
 use super::*;
 
 const HOLE: Configuration = Configuration {
-    start: Start::Hole,
+    start: Start::Holes(1),
     checks_majorities: true,
     keeps_all_marks: false,
     ..DEFAULT
@@ -57,6 +57,17 @@ pub(super) const HOLES: &[Configuration] = &[
         budget: Budget { batches: 2, fragment_offers: 1, ..ZERO },
         expected_events: &[SecondFragmentStarted, FragmentsMerged],
         ..SLOW_HOLE
+    },
+    Configuration {
+        name: "alternating_holes",
+        search: Search::Simulation { step_count: 500_000 },
+        start: Start::Holes(5),
+        budget: SIMULATION_BUDGET,
+        options: NodeOptions { splits_appends: true, ..ALL_OPTIONS },
+        rewind_count_max: 3,
+        leader_count_max: 8,
+        expected_events: &[FragmentAdopted, FragmentsMerged],
+        ..HOLE
     },
     Configuration {
         name: "hole_simulation",
