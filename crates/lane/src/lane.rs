@@ -266,8 +266,9 @@ impl Lane {
         std::mem::take(&mut self.was_deposed)
     }
 
+    /// A fragment does not count, so a member with a hole is not ready.
     fn get_synced_round(&self) -> Round {
-        let log = self.member.get_log();
+        let log = self.member.get_contiguous_log();
         log.get_point(log.get_synced_index()).map_or(Round(0), |point| point.round)
     }
 

@@ -151,6 +151,18 @@ fn crash_of_the_only_complete_member_delays_no_delivery() {
     measure_delivery(&mut cluster);
 }
 
+/// Readiness, and with it a rolling restart, depends on that round.
+#[test]
+fn member_with_a_hole_reports_the_round_of_its_contiguous_log() {
+    let (cluster, _) = start_with_hole(build_single_lane_topology());
+    let status = cluster.find_member_status(get_members(&cluster)[2], LANE).unwrap();
+    let lag_count = status.measurements.head_round.0 - status.measurements.synced_round.0;
+    assert!(
+        cluster.get_config().get_round_duration() * lag_count as u32 > 2 * SECOND,
+        "{status:?}"
+    );
+}
+
 #[test]
 fn member_with_a_hole_leads_no_lane_although_the_others_are_draining() {
     let (mut cluster, filter) = start_with_hole(build_single_lane_topology());
