@@ -14,7 +14,7 @@
 ## A cancelled move
 
 **Open.** The leader adds the new voter, which reboots before it has that entry, and the move is cancelled. By its own log and file it has left the lane, so it asks nobody and takes a new identity there.
-If a common voter then loses its disk before the leader has removed that vote, the joint configuration has no quorum.
+If a common voter then loses its disk before the leader has removed that vote, the joint configuration has no quorum. Seed 4424 on `ecea0219` is such a run, in which the disk was lost just before the addition.
 
 No automatic fix exists: a disk without a proof beside an emptied member [needs the operator](../disk-proofs.md) in any lane. Keeping the identity until the peers have answered would replace `lane recover` by `node confirm-disk`.
 It needs a member that is silent in one lane while its node votes in the others, and the node would get no proof while a lane that it left long ago is down. That was not built.

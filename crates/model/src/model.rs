@@ -357,13 +357,13 @@ impl Configuration {
 
     fn deliver_messages(&self, state: &mut State, is_delivered: impl Fn(&Envelope) -> bool) {
         loop {
-            state.network.retain(|envelope| is_delivered(envelope));
             let mut steps = Vec::new();
             for id in self.iter_nodes() {
                 self.list_inputs(state, id, |input| steps.push((id, input)));
             }
             let Some((id, input)) = steps.into_iter().find(|(id, input)| {
-                matches!(input, Input::Sync | Input::Deliver(_))
+                (*input == Input::Sync
+                    || matches!(input, Input::Deliver(envelope) if is_delivered(envelope)))
                     && self.is_step_useful(state, *id, input)
             }) else {
                 return;
