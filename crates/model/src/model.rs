@@ -8,7 +8,7 @@ use crate::configuration::{Budget, Configuration, Search, Start};
 use crate::hashed::Hashed;
 use crate::history::{Event, EventSet, Violation};
 use crate::majorities::check_majorities;
-use crate::node::{Envelope, Input, compute_transition};
+use crate::node::{Input, compute_transition};
 use crate::rollback::RollbackCheck;
 use crate::state::{DiskState, State};
 
@@ -339,31 +339,40 @@ impl Configuration {
     /// Commits a batch without `node`, which then starts a fragment. No backlog arrives.
     fn open_hole(&self, state: &mut State, node: NodeId) {
         self.apply_input(state, NodeId(0), &Input::AppendBatch);
-        self.deliver_messages(state, |envelope| {
-            envelope.destination != node
-                && !matches!(envelope.message, ConsensusMessage::Backlog { .. })
-        });
-        state.network.clear();
+        // Each message arrives at most once, since repeated replies never leave the leader unchanged.
+        loop {
+            let mut nodes = self.iter_nodes();
+            if let Some(id) = nodes.find(|&id| state.get_node(id).count_unsynced_records() > 0) {
+                self.apply_input(state, id, &Input::Sync);
+                continue;
+            }
+            let Some(envelope) = state.network.pop() else { break };
+            let is_backlog = matches!(envelope.message, ConsensusMessage::Backlog { .. });
+            if envelope.destination != node && !is_backlog {
+                self.apply_input(state, envelope.destination, &Input::Deliver(envelope.clone()));
+            }
+        }
         self.apply_input(state, NodeId(0), &Input::OfferFragment(node));
         let offer = Input::Deliver(state.network.remove(0));
         self.apply_input(state, node, &offer);
-        assert!(state.get_node(node).member.has_fragments(), "node={node} has no hole");
+        let (leader_log, log) =
+            (&state.get_node(NodeId(0)).log, state.get_node(node).member.get_log());
+        assert_eq!(
+            log.get_base().id.index.0,
+            leader_log.len() as u64,
+            "node={node} has no new hole"
+        );
     }
 
     /// Completes all writes and delivers all messages, until that changes nothing.
     fn run_until_quiescent(&self, state: &mut State) {
-        self.deliver_messages(state, |_| true);
-    }
-
-    fn deliver_messages(&self, state: &mut State, is_delivered: impl Fn(&Envelope) -> bool) {
         loop {
             let mut steps = Vec::new();
             for id in self.iter_nodes() {
                 self.list_inputs(state, id, |input| steps.push((id, input)));
             }
             let Some((id, input)) = steps.into_iter().find(|(id, input)| {
-                (*input == Input::Sync
-                    || matches!(input, Input::Deliver(envelope) if is_delivered(envelope)))
+                matches!(input, Input::Sync | Input::Deliver(_))
                     && self.is_step_useful(state, *id, input)
             }) else {
                 return;
