@@ -63,13 +63,22 @@ So each backlog now has a window. Simulated gaps in seconds:
 - Doubling overshoots: the queue shows one round trip late, when the window has doubled again.
 - The first offers depended on what the leader had sent. With small entries and lost appends it has sent everything, and 50 seeds never opened a hole. Offers that depended on what the follower had synced
   went to every follower of a new leader. On a saturated link, one run then had a gap of 2.5 s. They now depend on both that and its last rejection.
+- A model testing real processes found gaps of 3 s with 24 lanes, and of up to 8 s with 64, on a disk of 4 MB/s. Each lane started with 256 KiB, and took the others' queue for its least latency. The lanes now divide the first window, and all share a limit of 300 ms.
 - Below cluster version 4 the window only prolongs the stall: 22 instead of over 48 MiB in the first 250 ms. It is lifted once an append that followed the offer is confirmed without a fragment.
+
+## Real processes
+
+`workloads/crash-beside-backlog.toml` has 3 lane nodes and 6 lanes. One node's link carries 5 of 12 MB/s for 14 s, and then another node is killed. One run each, on 4 cores of a very busy machine and a tmpfs,
+before the last changes to the offers and windows: the longest gap was **36.4 s before and 1.1 s after**. The holes were filled within 37 s, and the check found no violation.
+
+A model that tested the change also found that a member with a hole counted as ready, so a rolling restart went on. Readiness now follows the contiguous log.
 
 ## What remains
 
 - **The only complete member fails** while the third has just returned. That one needs the whole fragment before it can lead. A leader with a hole could close rounds meanwhile, but admit nothing.
   `crash_of_the_only_complete_member_delays_no_delivery` is expected to fail.
 - **A full fragment** stops its lane until the hole is filled. The backlog's share of a saturated link rises with the fragment, so the order slows down first. No test reaches the limit.
-- **Several windows on one slow disk** can take each other's queue for their least latency, so it creeps up. Not measured.
+- **A follower whose path or syncs take over 300 ms more than a round trip** gets almost no backlog for at least 2 s, until its window's limit is lifted.
 - **`lane recover` cannot join a fragment to another member's log.** With five members and two survivors that needs a restore from the archive.
+- `restore plan` does not count a directory with a fragment as a voter's. With two of them, its refusal asks for inventories that it has.
 - A candidate adopts part of a fragment only if that part ends in a later term than its own log. Over 8 MiB of an earlier term, against a deposed leader's suffix, would wait for the absent member.

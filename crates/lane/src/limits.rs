@@ -31,6 +31,8 @@ pub struct LaneLimits {
     /// The bytes of a follower's fragments, from which on its leader sends it only its backlog. All nodes have the
     /// same value.
     pub fragment_bytes: usize,
+    /// The most lanes of any node.
+    pub lane_count_max: usize,
 }
 
 impl LaneLimits {
@@ -47,6 +49,7 @@ impl LaneLimits {
             cache_bytes: ((config.settings.log_cache_mib as usize) << 20) / lane_count.max(1),
             header_count: ((1 << 21) / config.lanes.len()).clamp(1 << 12, 1 << 15),
             fragment_bytes: (FRAGMENT_BYTES_MAX / lane_count_max).max(window_bytes),
+            lane_count_max,
         }
     }
 }

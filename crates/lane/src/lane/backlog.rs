@@ -21,7 +21,6 @@ const MERGE_BYTES_MIN: usize = 256 << 10;
 const MERGE_BYTES_MAX: usize = 8 << 20;
 
 /// What a leader holds for one follower.
-#[derive(Default)]
 pub(super) struct BacklogSender {
     window: BacklogWindow,
     /// Whether `window` has `Backlog` messages instead of appends.
@@ -46,7 +45,7 @@ fn compute_window_min(
 
 impl Lane {
     /// Offers a fragment to each follower whose backlog the commits wait for. Call it once per tick.
-    pub(super) fn offer_fragments(&mut self, now: Timestamp) {
+    pub(super) fn offer_fragments(&mut self, now: Timestamp, context: &HostContext) {
         let Some(leadership) = &mut self.leadership else { return };
         let (member, log) = (&self.member, self.member.get_log());
         leadership.backlogs.retain(|&node, _| member.find_follower(node).is_some());
@@ -55,7 +54,13 @@ impl Lane {
             let is_blocking = log.is_historical(follower.get_missing_index())
                 && follower.get_member_id().is_some_and(|id| log.get_voters().contains(&id))
                 && self.pacer.iter_demands().any(|demand| demand == (node, AppendDemand::Required));
-            let sender = leadership.backlogs.entry(node).or_default();
+            let sender = leadership.backlogs.entry(node).or_insert_with(|| BacklogSender {
+                window: BacklogWindow::new(context.limits.lane_count_max),
+                is_deferred: false,
+                next_offer_time: now,
+                offer_index: None,
+                resumption_index: LogIndex(0),
+            });
             let offer_index = sender.offer_index.unwrap_or(follower.get_sent_index());
             sender.offer_index = is_blocking.then_some(offer_index);
             if is_blocking && now >= sender.next_offer_time {
@@ -86,11 +91,17 @@ impl Lane {
                     sender.window.record_message(now, last.index, count_entry_bytes(entries));
                 }
             }
-            let bytes_max = context.limits.fragment_bytes;
+            let (bytes_max, round_trip) =
+                (context.limits.fragment_bytes, context.get_round_trip_to(node));
             let (mut window_min, mut is_full, mut is_paused) = (0, false, false);
             if let Some(backlog) = &follower.backlog {
                 sender.window.discard_after(backlog.get_sent_index());
-                sender.window.record_sync(now, backlog.synced_index, DEFERRED_QUEUE_TARGET);
+                sender.window.record_sync(
+                    now,
+                    backlog.synced_index,
+                    round_trip,
+                    DEFERRED_QUEUE_TARGET,
+                );
                 let append_bytes = follower.get_in_flight_bytes();
                 window_min = compute_window_min(append_bytes, backlog.fragment_bytes, bytes_max);
                 is_full = backlog.fragment_bytes >= bytes_max as u64;
@@ -100,7 +111,7 @@ impl Lane {
                 is_paused = gets_appends && log.get_commit_index() < sender.resumption_index;
             } else {
                 sender.window.discard_after(follower.get_sent_index());
-                sender.window.record_sync(now, follower.synced_index, QUEUE_TARGET);
+                sender.window.record_sync(now, follower.synced_index, round_trip, QUEUE_TARGET);
                 // The appends after the offer have arrived without it, as below cluster version 4. Nothing can
                 // overtake the backlog then, so a window would only prolong the stall.
                 sender.offer_index = sender.offer_index.min(Some(follower.get_sent_index()));

@@ -22,7 +22,7 @@ impl Lane {
                 Timeliness::OnTime
             }
         });
-        self.offer_fragments(now);
+        self.offer_fragments(now, context);
     }
 
     /// Returns whether this node's messages reach a healthy member late. Its own egress then delays the commits, and a

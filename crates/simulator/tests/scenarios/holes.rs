@@ -103,6 +103,19 @@ fn crash_or_pause_during_a_slow_catch_up_delays_no_delivery() {
     }
 }
 
+/// The windows of all lanes queue for one disk.
+#[test]
+fn crash_during_a_slow_catch_up_of_many_lanes_delays_no_delivery() {
+    let topology = Topology { lane_count: 24, ..Topology::default() };
+    let limits = NodeLimits { disk_bytes_per_s: Some(2 << 20), ..NodeLimits::default() };
+    let mut cluster = start_with_backlog(topology, limits);
+    cluster.run_for(3 * SECOND);
+    cluster.crash_node(get_members(&cluster)[1]);
+    let gap = assert_continuous_delivery(&mut cluster, 2 * SECOND);
+    println!("gap={gap:?}");
+    assert!(cluster.get_coverage().get_count(RareState::BacklogDeferred) > 0);
+}
+
 #[test]
 fn two_crashes_beside_two_backlogs_of_five_members_delay_no_delivery() {
     let topology = Topology { member_count: 5, lane_node_count: 5, ..build_single_lane_topology() };
