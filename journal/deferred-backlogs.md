@@ -39,7 +39,7 @@ each majority with a hole elects a leader after a reboot.
 | After a reboot, each member requires the longest log that its disk check has found. If that has a hole, nobody campaigns. | Reading, after the first finding. The check now sets those bounds. | `HoleNotice` tells the peers that this log cannot campaign. |
 | Two followers that had taken turns, with two fragments each, elected nobody. A merge copied an earlier fragment only as far as its holder knew it to be committed, and the peer's next one started a few entries later. | A model reading the change. The random executions had not reached four holes; `alternating_holes` starts with five. | A merge also adopts the rest of such a fragment. |
 
-It found no violation of safety. A restart with asynchronous syncs and a batch did not finish in 200 s, so only the random executions combine all three.
+It found no violation of safety. Seven exhaustive configurations have 7,000 to 1.4 million states, and four random ones 4 million steps together. A restart with asynchronous syncs and a batch did not finish in 200 s, so only the random executions combine all three.
 
 ## The simulator
 
