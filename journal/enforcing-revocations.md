@@ -36,6 +36,7 @@ certificates, as for `node replace`.
 |---|---|
 | A posting that a gateway had forwarded before the command can be ordered after it | A leader may have appended it, and any later leader may have to commit that entry. |
 | A node whose data directory is rolled back, with an old file, accepts the client until its first link | It has the files of a restart before the command, after which a replica must serve reads without a peer. It forwards nothing before that link. |
+| An emptied node that no peer has answered gives its status to a revoked certificate of the operator | `lane recover` needs that status when no node with data runs, and the node then has no source of revocations. |
 | A starting node believes its peers' revocations, so one stolen node key can make it refuse valid certificates | An emptied node has no other source. Signatures could not be required: entries from earlier releases and from edits by hand have none, and the authority's key is offline. The same peer can isolate the node with one `Revoked`, and nodes are trusted for the order itself. |
 | An old copy of the directory issues a certificate to a revoked bank if no node can be asked | The copy has the bytes that the current directory had before the revocation, and the machine with the authority's key may be offline by design. A suspension names the client's ID, and holds against that certificate, so the manual ends a membership with both. |
 | Any replica's key submits timer transactions as the operator | Whether a timer is due follows from the state, which gateways and leaders lack. A replica that lags submits a timer that is no longer due, so each state machine must check at the apply anyway. |

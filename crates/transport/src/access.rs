@@ -95,11 +95,19 @@ pub(crate) struct PeerClaim {
     pub expiry: LinkExpiry,
     /// The epoch in the reply to a pipeline's hello. The session ends with that epoch.
     pub epoch: Option<Epoch>,
+    /// Whether an emptied node has accepted the operator before it could know the revocations.
+    pub is_for_status_only: bool,
 }
 
 impl PeerClaim {
     pub fn new(certificate: Certificate, source: Source) -> PeerClaim {
-        PeerClaim { expiry: LinkExpiry::new(&certificate), certificate, source, epoch: None }
+        PeerClaim {
+            expiry: LinkExpiry::new(&certificate),
+            certificate,
+            source,
+            epoch: None,
+            is_for_status_only: false,
+        }
     }
 
     pub fn authorize_peer(&self, config: &ClusterConfig) -> Result<Peer, AccessError> {

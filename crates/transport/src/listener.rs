@@ -294,7 +294,9 @@ impl Acceptor {
                 }
                 _ => is_operator,
             };
-            if !has_access_table {
+            // `lane recover` must learn that an emptied node holds nothing, even if no node with data runs.
+            claim.is_for_status_only = !has_access_table;
+            if claim.is_for_status_only && (!is_operator || claim.source != Source::Client) {
                 return Err(build_unjoined_error(node));
             }
             // A view that is read afterwards has what the node has learned from that peer.

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use lanecast_protocol::{ClusterConfig, Endpoint, HistoryPolicy};
+use lanecast_protocol::{ClusterConfig, Endpoint, HistoryPolicy, Request, Role};
 use lanecast_transport::{ClientCredentials, ConnectError, Connector};
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -126,35 +126,43 @@ async fn command_fails_until_a_silent_node_has_answered_or_is_revoked() {
     operator.run_operation(&cluster, "client suspend bank-2", 0).await;
 }
 
-/// Empties `REPLICA` while its peers are paused. It must accept none of `connectors`, even after a further restart.
-async fn check_emptied_replica(cluster: &mut TestCluster, connectors: &[Connector]) {
+/// Empties `REPLICA` while its peers are paused. It must answer no read of `connector`, even after a further restart.
+async fn check_emptied_replica(cluster: &mut TestCluster, connector: Connector, is_operator: bool) {
     let mut peers = list_node_names(cluster);
     peers.retain(|peer| peer != REPLICA);
     peers.iter().for_each(|peer| cluster.pause_node(peer).unwrap());
     cluster.wipe_node(REPLICA).unwrap();
+    let endpoint = Endpoint { node: cluster.get_node_id(REPLICA), role: Role::Replica };
     for _ in 0..2 {
         cluster.kill_node(REPLICA).unwrap();
         cluster.restart_node(REPLICA).unwrap();
-        for connector in connectors {
-            wait_until("the replica listens", async || {
-                let refusals = collect_refusals(cluster, connector, REPLICA).await;
-                refusals.iter().all(|error| matches!(error, ConnectError::Busy(_)))
-            })
-            .await;
-        }
+        wait_until("the replica listens", async || match connector.connect(endpoint).await {
+            Ok((mut reader, mut writer)) => {
+                assert!(is_operator, "the replica has accepted the bank");
+                writer.queue_message(Request::ReplicaList);
+                writer.flush().await.unwrap();
+                assert_eq!(reader.read_message().await.ok().flatten(), None);
+                true
+            }
+            Err(error) => matches!(error, ConnectError::Busy(_)),
+        })
+        .await;
     }
     peers.iter().for_each(|peer| cluster.resume_node(peer).unwrap());
-    wait_until_denied(cluster, connectors, REPLICA).await;
+    wait_until("the replica states why it refuses the client", async || {
+        connector.connect(endpoint).await.is_err_and(|error| is_denial(&error))
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn emptied_node_accepts_no_revoked_certificate_of_the_operator() {
+async fn emptied_node_answers_no_read_with_a_revoked_certificate_of_the_operator() {
     let mut cluster = TestCluster::start().await;
     let operator = OperatorDirectory::create(&cluster).await;
     let connector = create_connector(&cluster, &cluster.load_credentials(OPERATOR));
     operator.run_operation(&cluster, "certificate rotate --client operator", 0).await;
     operator.run_operation(&cluster, "certificate revoke --client operator --superseded", 0).await;
-    check_emptied_replica(&mut cluster, &[connector]).await;
+    check_emptied_replica(&mut cluster, connector, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -171,7 +179,7 @@ async fn emptied_node_of_a_restored_cluster_accepts_no_revoked_client() {
     let operator = OperatorDirectory::create(&cluster).await;
     operator.run_operation(&cluster, "certificate revoke --client bank-1", 0).await;
     let connector = create_connector(&cluster, &cluster.load_credentials(1));
-    check_emptied_replica(&mut cluster, &[connector]).await;
+    check_emptied_replica(&mut cluster, connector, false).await;
 }
 
 /// The holder of the old key suspends a bank, so that the operator's directory lacks a change.

@@ -274,6 +274,10 @@ impl InboundConnection {
                 inputs.pop();
                 return Err(ReadError::ForbiddenForTimers);
             }
+            if self.claim.is_for_status_only && !is_status_request(request) {
+                inputs.pop();
+                return Ok(ReadOutcome::Closed);
+            }
             let is_limited = self.charge_client(limiter, Some(request));
             if matches!(request, Request::EnableReceipts) {
                 self.upload_receipts.is_enabled = true;
@@ -295,6 +299,17 @@ impl InboundConnection {
             Peer::Client(_) => Input::Request { session: self.id, request: decode_message(frame)? },
         })
     }
+}
+
+/// Returns whether `request` changes nothing, and reads no transaction and no state of a client.
+fn is_status_request(request: &Request) -> bool {
+    use Request::{
+        EnableReceipts, Frontiers, LaneBatches, ProcessStatus, RuleStatus, StageTimes, Status,
+    };
+    matches!(
+        request,
+        EnableReceipts | Status | ProcessStatus | RuleStatus | StageTimes | Frontiers | LaneBatches
+    )
 }
 
 /// Reports each raised cluster version to the dialer of a link. Returns once one exceeds `wire_version`.
