@@ -209,14 +209,17 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [A second disk fault during a catch-up stops a lane](bug-second-disk-fault-stops-lane.md)
 - [`peak.toml` stalls for seconds without a fault](bug-stalls-at-peak-load.md)
 - [Two starved members of one lane limit the cluster](bug-two-starved-members.md)
-- [A varying delay stops a follower's replication](bug-varying-delay-starves-follower.md)
-- [A varying delay shrinks the lanes' credit below a light load](bug-varying-delay-throttles-lanes.md)
+- [A node that had missed a resumption by 0.2.0 never adopted a later file](bug-upgrade-keeps-ended-suspension.md)
 
 ## Recently closed bugs
 
 [`bugs/`](bugs) has the earlier ones too.
 
 - [A transfer stayed pending with the advised `UETR`](bugs/advised-uetr-stays-pending.md)
+- [A varying delay starved a follower and throttled lanes](bugs/varying-delay-taken-for-queue.md)
+- [Earlier pauses raised the failure timeout beyond 2 s](bugs/pauses-raise-failure-timeout.md)
+- [Overloaded links degraded the node that received from them](bugs/overloaded-links-degrade-their-receiver.md)
+- [Two slow links cost a sixth of the rate with two lanes per leader](bugs/two-slow-links-share-all-lanes.md)
 - [A stopped node's address stayed in use](bugs/child-holds-stopped-listener.md)
 - [An equal payment with another `InstrId` stayed pending](bugs/equal-instruction-payment-stays-pending.md)
 - [A flapping link between two regions changed leaders at every cut](bugs/flapping-link-moves-lanes.md)

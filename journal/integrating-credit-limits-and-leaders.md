@@ -25,7 +25,7 @@ Several scenarios of overload pass with their own seed and fail with others: [on
 
 Models that had not written the changes reviewed them by reading. These are not as strict as before, and were not restored:
 
-- `overload_of_the_leaders_links_keeps_the_throughput_and_a_short_queue` passed before credit, and is now an expected failure, which never reaches its checks of the p99 and of `unknown`. **That is a regression.** The scenario beside it requires 12.75 MB/s instead of 17.
+- `overload_of_the_leaders_links_keeps_the_throughput_and_a_short_queue` passed before credit, and is now an expected failure, which never reaches its checks of the p99 and of `unknown`. **That is a regression.** The scenario beside it requires 12.75 MB/s instead of 17. [The second has since been restored, and the first replaced](bugs/overloaded-links-degrade-their-receiver.md).
 - `second_degradation_of_a_node_with_a_slow_link_costs_no_more_than_the_first_time` lifts the link's limit a second into each degradation.
 - Four restore tests require the exact growth of the order, and accept `duplicate` as a status.
 

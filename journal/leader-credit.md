@@ -72,7 +72,7 @@ the admission. The CPU time at peak load has no valid measurement, because the g
 - **Feeds share the saturated links.** With a short queue of appends, 16 MB/s are ordered where the scenario expects 17 of 20: the links are over 90% busy, and a replica that is behind spreads its feeds over all three.
   With one source of feeds, 16.5 to 19 are. The total window reached 18 with the scenario's seed, and failed it too once lanes closed their rounds ahead.
   Since a node stays degraded while it limits its input, 8 seeds order 10.6 to 19: in the one that was traced, a node that its peers reached late gave its lane to one of them.
-- **The replies' queue.** A follower's replies wait behind its own appends. With all links saturated, one lane then used 5 of its 7.5 MB/s. Subtracting the replies' lateness was not tried.
+- **The replies' queue.** A follower's replies wait behind its own appends. With all links saturated, one lane then used 5 of its 7.5 MB/s. [The window now allows for it](bugs/overloaded-links-degrade-their-receiver.md).
 - **A sudden loss of capacity.** An open lane has up to 0.55 s of its earlier rate in flight, which takes seconds on a link that has lost nine tenths.
 - **The client's memory.** A waiting call keeps its whole frame, so a lane that stays without credit ends up blocking a bank at `memory_bytes_max`.
 - **The controller has about 30 constants**, more than the one that it replaces.

@@ -83,4 +83,5 @@ The goal of 120 ms is missed. Phases settle either at 112 to 130 ms or at 140 to
 - Where a node's two leaders both start to send slowly at once, it takes their lateness for its own, and lanes wander for seconds. That takes groups of three, five members, or two slow links that happen to lead both of its other lanes.
   A time stamp beside each heartbeat would tell a sender's queue from the receiver's. `member_whose_two_leaders_send_slowly_at_once_is_not_degraded` is an expected failure.
 - With three starved members of five, the lanes settle within 2 s, but the p99 stayed at seconds for a run of 10 s. The cause was not established.
+- In one later run of 18 stuttering nodes on processes, 17 of 24 changes took a lane from one of them, and 6 were returns. Halving them would take leaving lanes on such nodes, as 0.4.0 did.
 - Nothing limits the lanes that a node inherits. A dedicated gateway still judges itself by the ordering latency.

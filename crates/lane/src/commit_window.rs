@@ -15,6 +15,8 @@ use std::time::Duration;
 
 use lanecast_protocol::Timestamp;
 
+use crate::path_jitter::{JitterSample, PARTIAL_RATE_SHARE_MAX, PATH_DELAY_MAX_S, PathJitter};
+
 /// The queue that keeps a saturated lane busy is this time, or this share of a long base, whose delays vary more.
 const QUEUE_MIN_S: f64 = 0.09;
 const QUEUE_SHARE: f64 = 0.75;
@@ -35,6 +37,13 @@ const PROBE_PAUSE_FACTOR: f64 = 8.0;
 const REFILL_TIME: Duration = Duration::from_millis(100);
 /// The most of the forwards' queue that can count as base. The gateways measure it without the path.
 const FORWARD_BASE_MAX_S: f64 = 0.04;
+/// The most that the replies' queue adds to a window. A saturated follower keeps [`QUEUE_MIN_S`] on its link, and this
+/// much then remains for the lane's own queue.
+const REPLY_QUEUE_MAX_S: f64 = 0.05;
+/// No queue delivers the entries of this long at once, without a gap before them. A path whose delay falls does.
+const BURST_MIN_S: f64 = 0.07;
+const BURST_FACTOR: f64 = 10.0;
+const BURST_LIFETIME: Duration = Duration::from_secs(4);
 /// A queue that ends within this time is jitter.
 const JITTER_TIME_S: f64 = 0.07;
 /// A queue that exceeds the tolerated one by this much, and lasts for this long, saturates an open lane.
@@ -56,8 +65,6 @@ const RECOVERY_TIME_S: f64 = 0.2;
 const LONG_BASE_S: f64 = 0.35;
 /// The base until a sample is lower, or a probe has measured it.
 const BASE_INITIAL_S: f64 = 0.1;
-/// A longer delay counts as a queue whatever its cause, because attempts time out after 2 s.
-const BASE_MAX_S: f64 = 0.8;
 /// The least bytes double in this time without a queue, so that only a quiet lane takes a large burst unproven. They
 /// do so more slowly once the lane has been saturated.
 const INITIAL_DOUBLING_TIME_S: f64 = 0.2;
@@ -92,7 +99,16 @@ pub struct Commit {
     pub duration: Duration,
     /// How long requests queue before their admission.
     pub forward_queue: Duration,
+    /// How much longer the followers' replies queue than the appends. They wait behind the appends of other lanes.
+    pub reply_queue: Duration,
+    /// The lateness of the connections to and from the least late follower, together.
+    pub connection_lateness: Duration,
+    pub is_fleet_late: bool,
     pub uncommitted_bytes: usize,
+    /// Whether the node has just begun to lead a further lane, or sends a backlog. Either takes a part of its link.
+    pub has_other_traffic: bool,
+    /// The sum of [`CommitWindow::get_saturated_rates`] over its lanes with the same followers, which share queues.
+    pub shared_rates: [f64; 2],
     /// The round clock divided by [`PROBE_PERIOD`].
     pub probe_index: u64,
 }
@@ -118,6 +134,11 @@ pub struct CommitWindow {
     doubling_time_s: f64,
     rate: f64,
     base_s: f64,
+    measured_rates: [f64; 2],
+    jitter: PathJitter,
+    last_duration_s: f64,
+    /// Until then, a burst shows that the delay is no queue.
+    burst_expires_at: Timestamp,
     /// Set by a standing queue, until the window is fully open again.
     is_saturated: bool,
     /// The share of [`OPEN_QUEUE_S`] that the window covers is the square of this, from 0 to 1.
@@ -130,8 +151,9 @@ pub struct CommitWindow {
     unqueued_s: f64,
     /// The longest recent time without a commit.
     gap_s: f64,
-    /// The recent mean of [`Commit::forward_queue`].
+    /// The recent means of [`Commit::forward_queue`] and [`Commit::reply_queue`].
     forward_queue_s: f64,
+    reply_queue_s: f64,
     probe: Option<Probe>,
     probe_index: u64,
     /// The entries that were appended before this time have met the short queue of a probe.
@@ -150,6 +172,10 @@ impl CommitWindow {
             doubling_time_s: INITIAL_DOUBLING_TIME_S,
             rate: inherited_rate,
             base_s: BASE_INITIAL_S,
+            measured_rates: [0.0; 2],
+            jitter: PathJitter::default(),
+            last_duration_s: 0.0,
+            burst_expires_at: now,
             is_saturated: false,
             openness: OPENNESS_INITIAL,
             standing_s: 0.0,
@@ -157,6 +183,7 @@ impl CommitWindow {
             unqueued_s: 0.0,
             gap_s: 0.0,
             forward_queue_s: 0.0,
+            reply_queue_s: 0.0,
             probe: None,
             probe_index: 0,
             probed_until: now,
@@ -169,6 +196,11 @@ impl CommitWindow {
     /// Returns the window of one of `lane_count` lanes of a leader.
     pub fn get_bytes(&self, lane_count: usize) -> f64 {
         self.proven_bytes + self.divide_least_bytes(lane_count)
+    }
+
+    /// Returns the committed bytes per second while the lane is saturated: the recent mean, and the latest measurement.
+    pub fn get_saturated_rates(&self) -> [f64; 2] {
+        if self.is_saturated { self.measured_rates } else { [0.0; 2] }
     }
 
     /// Returns the uncommitted bytes from which a gateway without credit is refused. It cannot wait for a window to
@@ -207,21 +239,35 @@ impl CommitWindow {
             self.openness = self.openness.min(OPENNESS_INITIAL);
             self.least_bytes = self.least_bytes.min(INITIAL_BYTES_MIN);
         }
+        // Both lower the rate and raise the delay, as jitter would.
+        if gap_s > STALL_S || commit.has_other_traffic {
+            self.jitter.end_episode();
+        }
         let weight = 1.0 - (-step_s / MEAN_PERIOD_S).exp();
         self.forward_queue_s +=
             (commit.forward_queue.as_secs_f64() - self.forward_queue_s) * weight;
+        let reply_queue_s = commit.reply_queue.as_secs_f64().min(REPLY_QUEUE_MAX_S);
+        self.reply_queue_s += (reply_queue_s - self.reply_queue_s) * weight;
         let (rate, delay_s) = (self.measure_rate(now, commit), commit.get_delay_s());
         self.base_s = self.base_s.min(delay_s);
+        let [mean_rate, _] = self.measured_rates;
+        self.measured_rates = [mean_rate + (rate - mean_rate) * weight, rate];
+        self.update_jitter(now, commit, step_s);
         self.update_state(commit, step_s);
         if !self.is_saturated {
             self.rate = rate.max(self.rate * (-step_s / PEAK_PERIOD_S).exp());
         } else if self.probe.is_none_or(|probe| probe.last_append.is_none()) {
-            self.rate += (rate - self.rate) * weight;
+            // Without a queue, a low rate proves no low capacity.
+            let lowest_rate =
+                if self.queued_s > 0.0 { 0.0 } else { self.rate * (-step_s / PEAK_PERIOD_S).exp() };
+            self.rate = (self.rate + (rate - self.rate) * weight).max(lowest_rate);
         }
         let target_bytes = match self.probe {
             Some(_) => {
                 self.rate
-                    * ((PROBE_SHARE * self.base_s).max(PROBE_MIN_S) + GAP_SHARE * self.gap_s / 2.0)
+                    * ((PROBE_SHARE * self.get_path_s()).max(PROBE_MIN_S)
+                        + self.reply_queue_s
+                        + GAP_SHARE * self.gap_s / 2.0)
             }
             None => self.compute_target_bytes(),
         };
@@ -237,9 +283,40 @@ impl CommitWindow {
             .max(QUEUE_SHARE * self.base_s)
     }
 
+    /// Undoes the fall of the rate if the delay turns out to be no queue.
+    fn update_jitter(&mut self, now: Timestamp, commit: Commit, step_s: f64) {
+        let (delay_s, duration_s) = (commit.get_delay_s(), commit.duration.as_secs_f64());
+        let fall_s = std::mem::replace(&mut self.last_duration_s, duration_s) - duration_s;
+        let burst_bytes =
+            BURST_MIN_S.max(BURST_FACTOR * step_s) * self.measured_rates[0].max(self.rate);
+        if step_s < STEP_MAX_S && fall_s > BURST_MIN_S && commit.byte_count as f64 > burst_bytes {
+            self.burst_expires_at = now + BURST_LIFETIME;
+        }
+        // A disk or a queue of requests is no path. Nor is the delay of a late fleet, unless a burst shows it.
+        let may_be_path = 3.0 * commit.connection_lateness.as_secs_f64() > delay_s - self.base_s
+            && (!commit.is_fleet_late || now < self.burst_expires_at);
+        let excess_s = delay_s - self.get_path_s() - self.get_queue_s();
+        let sample = JitterSample {
+            step_s,
+            delay_s,
+            is_excess: excess_s > 0.0,
+            rates: if self.is_saturated { commit.shared_rates } else { self.measured_rates },
+            is_partial: true,
+            may_be_path,
+        };
+        if self.jitter.record_sample(sample).is_some() {
+            (self.rate, self.probe) = (self.rate / PARTIAL_RATE_SHARE_MAX, None);
+        }
+    }
+
+    /// Returns the longest delay that is no queue.
+    fn get_path_s(&self) -> f64 {
+        self.base_s.max(self.jitter.get_tolerated_delay_s())
+    }
+
     /// Opens or closes the window, and starts a probe.
     fn update_state(&mut self, commit: Commit, step_s: f64) {
-        let queue_s = commit.get_delay_s() - self.base_s;
+        let queue_s = commit.get_delay_s() - self.get_path_s();
         let standing_min_s =
             self.get_queue_s() + if self.is_saturated { 0.0 } else { STANDING_EXCESS_S };
         self.standing_s = if queue_s < standing_min_s { 0.0 } else { self.standing_s + step_s };
@@ -274,7 +351,8 @@ impl CommitWindow {
             (self.is_saturated, self.openness, is_probe_due) = (true, 0.0, true);
             (self.least_bytes, self.doubling_time_s) = (SATURATED_BYTES_MIN, DOUBLING_TIME_S);
         }
-        self.probe = is_probe_due.then_some(Probe { last_append: None, least_delay_s: BASE_MAX_S });
+        self.probe =
+            is_probe_due.then_some(Probe { last_append: None, least_delay_s: PATH_DELAY_MAX_S });
     }
 
     fn advance_probe(&mut self, now: Timestamp, commit: Commit, has_shrunk: bool) {
@@ -296,8 +374,9 @@ impl CommitWindow {
     }
 
     fn compute_target_bytes(&self) -> f64 {
-        let spare_s = (self.openness.powi(2) * OPEN_QUEUE_S).max(GAP_SHARE * self.gap_s);
-        self.rate * (self.base_s + self.get_queue_s() + spare_s)
+        let spare_s =
+            (self.openness.powi(2) * OPEN_QUEUE_S).max(GAP_SHARE * self.gap_s + self.reply_queue_s);
+        self.rate * (self.get_path_s().max(self.base_s + spare_s) + self.get_queue_s())
     }
 
     /// Returns the bytes per second that have committed since the last commit before the entry of `commit`.
@@ -340,7 +419,12 @@ mod tests {
                     appended_at,
                     duration: now.duration_since(appended_at),
                     forward_queue: Duration::ZERO,
+                    reply_queue: Duration::ZERO,
+                    connection_lateness: Duration::from_micros(now_us - appended_at.0),
                     uncommitted_bytes,
+                    has_other_traffic: false,
+                    is_fleet_late: false,
+                    shared_rates: window.get_saturated_rates(),
                     probe_index: now_us / PROBE_PERIOD.as_micros() as u64,
                 };
                 window.record_commit(now, commit);

@@ -20,6 +20,8 @@ const EQUAL_WEIGHT: f64 = 0.25;
 const OVERCOMMIT_FACTOR: f64 = 1.0 + EQUAL_WEIGHT;
 /// The time constant of a gateway's recent use.
 const USE_PERIOD_S: f64 = 0.15;
+/// A new lane takes its share of the link within this time.
+const START_TIME: Duration = Duration::from_secs(1);
 
 struct GatewayUse {
     node: NodeId,
@@ -53,6 +55,12 @@ pub struct LaneTick {
     pub commit_index: LogIndex,
     /// The time between ticks, by which a commit is noticed late.
     pub interval: Duration,
+    /// See [`Commit`] for these five.
+    pub has_other_traffic: bool,
+    pub shared_rates: [f64; 2],
+    pub reply_queue: Duration,
+    pub connection_lateness: Duration,
+    pub is_fleet_late: bool,
     pub probe_index: u64,
 }
 
@@ -70,6 +78,7 @@ pub struct CreditAccount {
     appends: VecDeque<(LogIndex, Timestamp)>,
     appended_index: LogIndex,
     ticked_at: Timestamp,
+    opened_at: Timestamp,
 }
 
 impl CreditAccount {
@@ -84,7 +93,17 @@ impl CreditAccount {
             appends: VecDeque::new(),
             appended_index: LogIndex(0),
             ticked_at: now,
+            opened_at: now,
         }
+    }
+
+    /// Returns whether the lane's rate may still be rising from its election.
+    pub fn is_new(&self, now: Timestamp) -> bool {
+        now < self.opened_at + START_TIME
+    }
+
+    pub fn get_saturated_rates(&self) -> [f64; 2] {
+        self.window.get_saturated_rates()
     }
 
     /// Returns whether a gateway that gets no credit must be refused.
@@ -172,6 +191,11 @@ impl CreditAccount {
             appended_at,
             duration: now.duration_since(appended_at).saturating_sub(tick.interval / 2),
             forward_queue: Duration::from_secs_f64(weighted_queue_s / recent_bytes),
+            reply_queue: tick.reply_queue,
+            connection_lateness: tick.connection_lateness,
+            is_fleet_late: tick.is_fleet_late,
+            has_other_traffic: tick.has_other_traffic,
+            shared_rates: tick.shared_rates,
             uncommitted_bytes: self.uncommitted_bytes,
             probe_index: tick.probe_index,
         };

@@ -94,8 +94,7 @@ impl Health {
         let cause = large_samples.map(|sample| sample.1).max().unwrap_or_default();
         self.lateness.record_sample(now, (lateness, cause));
         // Slow senders and slow receivers look alike. If both report it, the fleet is late and no lane moves.
-        let sending_lateness = peers.measure_sending_lateness(|_| Duration::ZERO);
-        self.reported_lateness.record_sample(now, lateness.max(sending_lateness));
+        self.reported_lateness.record_sample(now, lateness.max(peers.measure_shared_lateness()));
         // With these limits, one pause adds about a millisecond.
         let [sample_s, weight_s] =
             [lateness, elapsed].map(|time| time.as_secs_f64().min(EXCESS_MAX_S));

@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use lanecast_protocol::{AppendDemand, LaneId, NodeId, Timestamp};
 
+use crate::path_jitter::{JitterSample, PathJitter};
+
 /// The time between two updates of the demands and the limits.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(30);
 /// A demand expires after this time without a renewal, and the end of the limits is repeated for as long.
@@ -82,6 +84,9 @@ struct Connection {
     delays: [Duration; DELAY_INTERVAL_COUNT],
     /// The part of the delay that no limit has shortened.
     path_delay: Duration,
+    jitter: PathJitter,
+    /// The number of successive intervals in which a report has arrived.
+    active_count: usize,
     /// Since when the queue has been above its target under limits.
     queued_since: Option<Timestamp>,
 }
@@ -89,6 +94,7 @@ struct Connection {
 impl Connection {
     fn finish_interval(&mut self, now: Timestamp) {
         let overdue_time = now.duration_since(self.undelayed_arrival + self.report_interval);
+        self.active_count = if self.current_delay.is_some() { self.active_count + 1 } else { 0 };
         self.delays.rotate_right(1);
         self.delays[0] = self.current_delay.take().unwrap_or(overdue_time);
         self.path_delay = self.path_delay.min(self.get_delay());
@@ -99,7 +105,8 @@ impl Connection {
     }
 
     fn get_queue(&self) -> Duration {
-        self.get_delay() - self.path_delay
+        let jitter = Duration::from_secs_f64(self.jitter.get_tolerated_delay_s());
+        self.get_delay().saturating_sub(self.path_delay.max(jitter))
     }
 }
 
@@ -126,6 +133,11 @@ pub struct InputController {
     /// The leader whose appends had the longest queue, when one last exceeded its target.
     slowest_leader: Option<NodeId>,
     peak_bytes_per_s: f64,
+    /// Of the current interval.
+    forward_bytes: usize,
+    /// The rate of appends and forwards: in each of the last intervals, and the mean.
+    interval_rates: [f64; DELAY_INTERVAL_COUNT],
+    total_bytes_per_s: f64,
     release_end: Timestamp,
     first_update: Option<Timestamp>,
     updated_at: Timestamp,
@@ -165,6 +177,11 @@ impl InputController {
         self.lanes.entry(lane).or_default().interval_bytes += byte_count;
     }
 
+    /// Records input that no limit covers.
+    pub fn record_forward(&mut self, byte_count: usize) {
+        self.forward_bytes += byte_count;
+    }
+
     pub fn record_demand(&mut self, now: Timestamp, lane: LaneId, demand: AppendDemand) {
         self.lanes.entry(lane).or_default().demand = Some((demand, now + LEASE));
     }
@@ -188,7 +205,9 @@ impl InputController {
         ambient_delay: Duration,
         is_degraded: bool,
     ) -> Option<BTreeMap<LaneId, u64>> {
+        let step = now.duration_since(self.updated_at);
         let received_bytes_per_s = self.finish_interval(now);
+        self.update_jitter(now, step, ambient_delay);
         let connections =
             followed.iter().filter_map(|lane| self.connections.get(&lane.leader?.node));
         let least_queue = connections.map(Connection::get_queue).min().unwrap_or_default();
@@ -271,15 +290,44 @@ impl InputController {
         let elapsed = now.duration_since(std::mem::replace(&mut self.updated_at, now));
         self.connections.values_mut().for_each(|connection| connection.finish_interval(now));
         let weight = elapsed.div_duration_f64(RATE_AVERAGING_TIME).min(1.0);
+        self.interval_rates.rotate_right(1);
+        self.interval_rates[0] =
+            std::mem::take(&mut self.forward_bytes) as f64 / elapsed.as_secs_f64();
         for input in self.lanes.values_mut() {
             let sample = std::mem::take(&mut input.interval_bytes) as f64 / elapsed.as_secs_f64();
+            self.interval_rates[0] += sample;
             input.bytes_per_s += weight * (sample - input.bytes_per_s);
             input.demand.take_if(|&mut (_, lease_end)| now >= lease_end);
         }
+        self.total_bytes_per_s += weight * (self.interval_rates[0] - self.total_bytes_per_s);
         let bytes_per_s = self.lanes.values().map(|input| input.bytes_per_s).sum();
         let decay = 1.0 - elapsed.div_duration_f64(PEAK_DECAY_TIME).min(1.0);
         self.peak_bytes_per_s = f64::max(bytes_per_s, decay * self.peak_bytes_per_s);
         bytes_per_s
+    }
+
+    /// Restores the budget if a delay turns out to be no queue.
+    fn update_jitter(&mut self, now: Timestamp, step: Duration, ambient_delay: Duration) {
+        let rate = self.interval_rates.iter().sum::<f64>() / DELAY_INTERVAL_COUNT as f64;
+        // A stall proves no low rate.
+        let connections = self
+            .connections
+            .values_mut()
+            .filter(|connection| connection.active_count >= DELAY_INTERVAL_COUNT);
+        for connection in connections {
+            let sample = JitterSample {
+                step_s: step.as_secs_f64(),
+                delay_s: connection.delays.into_iter().max().unwrap_or_default().as_secs_f64(),
+                is_excess: self.saturation.is_some()
+                    && connection.get_queue() > ambient_delay + DEMAND_QUEUE_TARGET,
+                rates: [self.total_bytes_per_s, rate],
+                is_partial: false,
+                may_be_path: true,
+            };
+            if let Some(capacity_bytes_per_s) = connection.jitter.record_sample(sample) {
+                self.saturation = Some(Saturation { capacity_bytes_per_s, time: now });
+            }
+        }
     }
 
     fn find_demand(&self, lane: LaneId) -> Option<AppendDemand> {

@@ -40,6 +40,7 @@ mod liveness;
 mod lookahead;
 mod maintenance;
 mod order_lag;
+mod path_jitter;
 mod peer_monitor;
 mod pending_ids;
 mod recovery;

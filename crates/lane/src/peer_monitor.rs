@@ -23,6 +23,8 @@ use crate::incident_history::IncidentHistory;
 
 /// The timeout never rises above this, so that a failure is handled well within 2 s.
 const TIMEOUT_MAX: Duration = Duration::from_millis(800);
+/// This node's receiving lateness adds at most this, and at most `failure_timeout_ms`.
+const TIMEOUT_EXTENSION_MAX: Duration = Duration::from_millis(100);
 /// A gap of up to this many times the timeout is a stall, which can raise the timeout. A longer one is a failure.
 const SHORT_GAP_FACTOR: u32 = 4;
 /// The stalls of two peers raise the timeout to at most this many times `failure_timeout_ms`.
@@ -69,6 +71,8 @@ struct Peer {
     report_delay: Duration,
     report_interval: Duration,
     last_contact: Timestamp,
+    /// The least of its lateness since it was last told of a rise.
+    announced_lateness: Duration,
     /// The longest silence for which a failover was not worthwhile, decayed.
     short_gap: Duration,
     suspicion: Option<Suspicion>,
@@ -135,6 +139,8 @@ pub struct PeerMonitor {
     recent_fleet_lateness: Duration,
     /// The lateness that several peers have here, which is therefore this node's own.
     receiving_lateness: Duration,
+    /// The part of it that those peers do not all report as their own.
+    own_receiving_lateness: Duration,
     /// The last senders of reports that followed no appends, newest first, each with that report's delay.
     background_delays: Vec<(NodeId, Duration)>,
     peers: BTreeMap<NodeId, Peer>,
@@ -163,6 +169,7 @@ impl PeerMonitor {
             fleet_lateness: Duration::ZERO,
             recent_fleet_lateness: Duration::ZERO,
             receiving_lateness: Duration::ZERO,
+            own_receiving_lateness: Duration::ZERO,
             background_delays: Vec::new(),
             peers: BTreeMap::new(),
             incidents: IncidentHistory::default(),
@@ -262,7 +269,8 @@ impl PeerMonitor {
         let timeouts = self.peers.values().map(|peer| peer.short_gap * 3 / 2);
         self.observed_timeout = (select_common_value(timeouts.clone(), 2)
             .min(self.timeout_min * STALL_TIMEOUT_FACTOR))
-        .max(select_common_value(timeouts, majority_count.max(2)).min(TIMEOUT_MAX))
+        .max(select_common_value(timeouts, majority_count.max(2)))
+        .min(TIMEOUT_MAX)
         .max(self.timeout_min);
 
         let live_peers = self.peers.values().filter(|peer| peer.is_live(time));
@@ -290,6 +298,8 @@ impl PeerMonitor {
             decay_duration(self.recent_fleet_lateness, LATENESS_DECAY_TIME)
                 .max(select_reported_value(get_lasting_us, degraded_count_max).min(short_gap_max));
         self.receiving_lateness = self.measure_receiving_lateness(leaders);
+        self.own_receiving_lateness = (self.receiving_lateness)
+            .min(self.measure_unreported_lateness(leaders).max(self.measure_background_delay()));
         self.next_check = time;
     }
 
@@ -304,6 +314,20 @@ impl PeerMonitor {
         select_common_value(leader_latenesses.map(|pair| pair.1), (leaders.len() / 2 + 1).max(2))
             .max(select_common_value(latenesses.map(|pair| pair.1), count.max(2)))
             .max(self.measure_background_delay())
+    }
+
+    /// Returns the highest lateness of a peer that reports less than half of it as its own. Followers count only if
+    /// there is a single leader.
+    fn measure_unreported_lateness(&self, leaders: &BTreeSet<NodeId>) -> Duration {
+        let time = self.get_time();
+        let references = self.peers.iter().filter(|(node, peer)| {
+            peer.is_reference(time) && (leaders.len() < 2 || leaders.contains(node))
+        });
+        let latenesses = references.filter_map(|(_, peer)| {
+            let lateness = peer.get_lateness(time, self.timeout_min);
+            (convert_to_us(lateness) / 2 > peer.report.as_ref()?.lateness_us).then_some(lateness)
+        });
+        latenesses.max().unwrap_or_default()
     }
 
     /// Returns the delay of all input, as in a queue that the connections share. A follower of a single leader has
@@ -327,8 +351,8 @@ impl PeerMonitor {
         if self.broadcast_report.is_degraded {
             self.grace_period_end = time + RECOVERY_GRACE_PERIOD;
         }
-        let silence_max = (self.timeout + self.receiving_lateness.min(self.timeout_min))
-            .saturating_sub(self.round_duration);
+        let extension = self.receiving_lateness.min(self.timeout_min).min(TIMEOUT_EXTENSION_MAX);
+        let silence_max = (self.timeout + extension).saturating_sub(self.round_duration);
         let own_lateness = self.receiving_lateness.max(own_lateness);
         let late_peers = self.peers.iter().filter(|&(&node, peer)| {
             let lateness = peer.get_lateness(time, self.timeout_min);
@@ -405,7 +429,13 @@ impl PeerMonitor {
         for (index, (&node, peer)) in peers {
             let has_changed = has_changed || followers.contains(&node);
             let delay = if is_frequent(node) { Duration::ZERO } else { BACKGROUND_INTERVAL };
-            if has_changed || delay.is_zero() || now >= peer.next_report_time {
+            // A late sender must not learn that only from behind this node's own appends.
+            let lateness = peer.get_lateness(time, self.timeout_min);
+            let announced = peer.announced_lateness.min(lateness);
+            let has_risen = lateness - announced > self.timeout_min.max(announced / 2)
+                && lateness > 2 * self.receiving_lateness;
+            peer.announced_lateness = if has_risen { lateness } else { announced };
+            if has_changed || has_risen || delay.is_zero() || now >= peer.next_report_time {
                 // Each peer has its own phase, so that no tick writes to all of them.
                 peer.next_report_time = match delay.is_zero() {
                     true => now,
@@ -413,12 +443,12 @@ impl PeerMonitor {
                 };
                 let report = HealthReport {
                     interval_us: report.interval_us + convert_to_us(delay),
-                    receiver_lateness_us: convert_to_us(peer.get_lateness(time, self.timeout_min)),
+                    receiver_lateness_us: convert_to_us(lateness),
                     echoed_stamp: peer.report.as_ref().map(|report| report.stamp),
                     ..report.clone()
                 };
                 let destination = Endpoint { node, role: Role::Lane };
-                if has_changed && delay.is_zero() {
+                if (has_changed || has_risen) && delay.is_zero() {
                     let copy = HealthReport { is_urgent: true, ..report.clone() };
                     outbox.send_message(destination, LaneMessage::Health(copy));
                 }
@@ -458,8 +488,24 @@ impl PeerMonitor {
         self.fleet_lateness.max(self.recent_fleet_lateness)
     }
 
-    pub fn get_receiving_lateness(&self) -> Duration {
-        self.receiving_lateness
+    pub fn get_own_receiving_lateness(&self) -> Duration {
+        self.own_receiving_lateness
+    }
+
+    /// Returns the lateness that this node may have caused, or its peers: what it receives late, and what it sends late
+    /// to two peers. One of those may be degraded, since this lateness can be the reason.
+    pub fn measure_shared_lateness(&self) -> Duration {
+        let time = self.get_time();
+        let get_lateness = |peer: &Peer| {
+            Duration::from_micros(
+                peer.report.as_ref().map_or(0, |report| report.receiver_lateness_us.into()),
+            )
+        };
+        let receivers = self.peers.values().filter(|peer| peer.is_live(time));
+        let references = receivers.clone().filter(|peer| peer.is_reference(time));
+        select_common_value(receivers.map(get_lateness), 2)
+            .min(references.map(get_lateness).max().unwrap_or_default())
+            .max(self.receiving_lateness)
     }
 
     /// Returns the lateness that this node has at two of its peers, less the `get_path_delay` of each.
@@ -492,6 +538,14 @@ impl PeerMonitor {
             peer.get_lateness(self.get_time(), self.timeout_min)
                 + Duration::from_micros(sending_us.into())
         })
+    }
+
+    /// Returns by how much the connection from `node` is later than the one to it, unless it is silent.
+    pub fn find_reply_queue(&self, node: NodeId) -> Option<Duration> {
+        let sending_us = self.find_live_report(node)?.receiver_lateness_us;
+        Some(
+            self.peers[&node].report_delay.saturating_sub(Duration::from_micros(sending_us.into())),
+        )
     }
 
     /// Returns how long the last completed sync of `node` waited, or zero if it is silent.
@@ -629,6 +683,11 @@ impl PeerMonitor {
     /// Returns whether a third of the lane nodes are overloaded.
     pub fn is_fleet_late(&self) -> bool {
         self.get_fleet_lateness() > 2 * self.timeout_min
+    }
+
+    /// Returns whether over two thirds of the lane nodes have been on time for the last second.
+    pub fn is_fleet_on_time(&self) -> bool {
+        self.fleet_lateness <= self.timeout_min
     }
 
     fn get_degraded_count_max(&self) -> usize {

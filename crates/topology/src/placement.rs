@@ -22,8 +22,8 @@ enum FollowerRule {
     SameGroup {
         group_count: usize,
     },
-    /// The one with which it shares no other lane. Two starved nodes are then needed by one lane only, and can
-    /// give it all their capacity. See `journal/append-limits.md`.
+    /// The one with which it shares no other leader's lane. Two starved nodes are then needed by one leader only, and
+    /// can give it all their capacity. See `journal/append-limits.md`.
     DistinctPairs {
         region_node_count: usize,
     },
@@ -84,7 +84,7 @@ impl<'a> Placement<'a> {
                 FollowerRule::SameGroup { group_count: (region_node_count / 2).max(1) }
             }
             // The several lanes of one leader share their followers, and so their packets.
-            3 if is_uniform && lane_count == nodes.len() => {
+            3 if is_uniform && lane_count.is_multiple_of(nodes.len()) => {
                 FollowerRule::DistinctPairs { region_node_count }
             }
             // With fewer lanes, distinct pairs would put some nodes into three lanes and others into none.
@@ -137,7 +137,7 @@ impl<'a> Placement<'a> {
 /// with the farthest as first successor: its followers' votes reach it soonest after it notices
 /// the failure itself. Five members are two in the home region, two in the nearest (one is the
 /// first successor) and one in the next. Within a region, a lane's members avoid each other's
-/// machines. Five then stay in the leader's group. Three share no other lane, if each node leads one.
+/// machines. Five then stay in the leader's group. Three share no other leader's lane, if all nodes lead equally many.
 /// Last, the least loaded node on the least loaded machine is chosen.
 pub fn place_lanes(
     config: &ClusterConfig,
@@ -252,6 +252,21 @@ mod tests {
                 let regions = lane.members.iter().map(|&node| config.get_region_index(node));
                 assert_eq!(BTreeSet::from_iter(regions).len(), 3);
             }
+        }
+    }
+
+    #[test]
+    fn nodes_that_lead_equally_many_lanes_share_those_of_one_leader_at_most() {
+        for (region_node_count, led_count) in [(3, 2), (4, 2), (6, 4)] {
+            let config = build_config([region_node_count; 3]);
+            let lanes = place_lanes(&config, led_count * config.nodes.len(), 3).unwrap();
+            let mut shared_counts = BTreeMap::<_, usize>::new();
+            for LaneConfig { members, .. } in &lanes {
+                for (first, second) in members.iter().zip(members.iter().cycle().skip(1)) {
+                    *shared_counts.entry((first.min(second), first.max(second))).or_default() += 1;
+                }
+            }
+            assert!(shared_counts.values().all(|&count| count == led_count), "{shared_counts:?}");
         }
     }
 

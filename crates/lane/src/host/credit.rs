@@ -1,5 +1,6 @@
 //! Grants the gateways credit for the lanes that this node leads. See `docs/limits.md`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{GatewayMessage, LogIndex, Outbox, Round, Timestamp};
@@ -28,6 +29,12 @@ fn measure_inherited_rate(member: &Member, round_duration: Duration) -> f64 {
     byte_count as f64 / (round_count as f64 * round_duration.as_secs_f64())
 }
 
+/// Returns one bit for each follower of `member`. Nodes whose IDs differ by 64 share one.
+fn compute_follower_mask(member: &Member) -> u64 {
+    let followers = member.get_followers().iter();
+    followers.fold(0, |mask, follower| mask | 1u64.rotate_left(follower.node.0.into()))
+}
+
 impl LaneHost {
     /// Opens the account of each lane that this node has begun to lead, and counts its lanes.
     pub(super) fn open_credit_accounts(&mut self, now: Timestamp) {
@@ -52,12 +59,36 @@ impl LaneHost {
         self.open_credit_accounts(now);
         let round_us = self.context.config.get_round_duration().as_micros();
         let probe_index = (u128::from(ended_round.0) * round_us / PROBE_PERIOD.as_micros()) as u64;
+        let mut shared_rates = BTreeMap::<u64, [f64; 2]>::new();
+        let mut has_other_traffic = self.feeds.is_sending_backlog(now);
         for lane in &mut self.lanes {
-            let log = lane.get_member().get_log();
+            let key = compute_follower_mask(lane.get_member());
+            if let Some(account) = lane.get_admission().and_then(|state| state.credit.as_ref()) {
+                has_other_traffic |= account.is_new(now);
+                let sums = shared_rates.entry(key).or_default().iter_mut();
+                sums.zip(account.get_saturated_rates()).for_each(|(sum, rate)| *sum += rate);
+            }
+        }
+        for lane in &mut self.lanes {
+            let Some(&shared_rates) = shared_rates.get(&compute_follower_mask(lane.get_member()))
+            else {
+                continue;
+            };
+            let (log, followers) = (lane.get_member().get_log(), lane.get_member().get_followers());
+            let peers = &self.context.peers;
+            let nodes = followers.iter().map(|follower| follower.node);
+            let nodes = nodes.filter(|&node| peers.find_live_report(node).is_some());
+            let reply_queues = nodes.clone().filter_map(|node| peers.find_reply_queue(node));
+            let latenesses = nodes.map(|node| peers.get_round_trip_lateness(node));
             let tick = LaneTick {
+                is_fleet_late: peers.is_fleet_late(),
+                connection_lateness: latenesses.min().unwrap_or_default(),
+                reply_queue: reply_queues.min().unwrap_or_default(),
                 last_index: log.get_last().id.index,
                 commit_index: log.get_commit_index(),
                 interval: self.context.ticks.get_interval(),
+                has_other_traffic,
+                shared_rates,
                 probe_index,
             };
             if let Some(account) = lane.get_admission().and_then(|state| state.credit.as_mut()) {

@@ -115,6 +115,7 @@ impl LaneHost {
                 }
             }
             LaneMessage::Forward { route, request_id, client_unix_ms, lanes, checksum, batch } => {
+                self.input.record_forward(batch.as_bytes().len());
                 let ReplyPath { gateway, relay } = ReplyPath::from_route(source.node, route);
                 let request = ForwardRequest { gateway, relay, request_id, lanes, checksum, batch };
                 self.handle_forward(now, request, client_unix_ms, effects);

@@ -104,7 +104,7 @@ impl LaneHost {
             (tick_lateness, Cpu),
             (timers.writes.get_wait(), Disk),
             (timers.lookups.get_wait(), IdIndex),
-            (context.peers.get_receiving_lateness(), Receiving),
+            (context.peers.get_own_receiving_lateness(), Receiving),
             (context.peers.measure_own_sending_lateness(), Sending),
         ]
         .map(|(lateness, cause)| (discard_step(lateness), cause));

@@ -100,7 +100,9 @@ impl<'a> Candidates<'a> {
         }
         // A node that became starved together with the last leader can have won the lane before its peers knew.
         let is_starved = health.is_degraded() && peers.is_own_node_catching_up();
-        if health.is_severely_late(peers) || is_starved && self.is_term_new {
+        if health.is_severely_late(peers)
+            || is_starved && (self.is_term_new || peers.is_fleet_on_time())
+        {
             let is_healthy = |node| self.is_available(node) && !self.is_flagged(node);
             let successor = self.member.select_failover_successor(|node| !is_healthy(node));
             return successor.filter(|&node| is_healthy(node));

@@ -219,9 +219,11 @@ impl FeedServer {
     /// Adapts the share of that rate that feeds may take. Late appends lower it only if a backlog may have
     /// delayed them. A member calls this once per tick.
     pub fn adapt_link_rate(&mut self, now: Timestamp, are_appends_late: bool) {
-        let has_backlog =
-            self.backlog_sent_at.is_some_and(|time| now < time + SUBSCRIPTION_RENEWAL);
-        self.sender.budget.adapt_link_rate(are_appends_late && has_backlog);
+        self.sender.budget.adapt_link_rate(are_appends_late && self.is_sending_backlog(now));
+    }
+
+    pub fn is_sending_backlog(&self, now: Timestamp) -> bool {
+        self.backlog_sent_at.is_some_and(|time| now < time + SUBSCRIPTION_RENEWAL)
     }
 
     /// Returns the bytes per second that the node may send to all that are behind.

@@ -299,7 +299,7 @@ fn pause_before_three_times_the_capacity_of_the_links_causes_no_long_gap() {
     assert!(pause_gap.max(gap) < 2 * SECOND, "gaps={pause_gap:?},{gap:?}");
 }
 
-/// Each posting crosses the links to two followers and to the replica, so they carry 15 MB per second.
+/// Each posting crosses the links to two followers. The replica takes a third of one or two links, and falls behind.
 #[test]
 fn overload_of_the_links_keeps_them_busy_without_resends() {
     let mut scenario = Scenario::start(separate_roles(Topology::default()), 24, 4000);
@@ -314,5 +314,5 @@ fn overload_of_the_links_keeps_them_busy_without_resends() {
     let forward_ratio = scenario.take_forwarded_bytes() as f64 / byte_count as f64;
     let figures = format!("byte_count={byte_count} gap={gap:?} forward_ratio={forward_ratio:.2}");
     eprintln!("{figures}");
-    assert!(byte_count >= 6 * 12_750_000 && gap < SECOND && forward_ratio < 1.2, "{figures}");
+    assert!(byte_count >= 6 * 17_000_000 && gap < SECOND && forward_ratio < 1.2, "{figures}");
 }

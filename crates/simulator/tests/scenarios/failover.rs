@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lanecast_client_core::ClientOptions;
 use lanecast_protocol::{
-    ConsensusMessage, Entry, LaneId, LaneMessage, NodeId, NodeMessage, Role, SubmitStatus,
+    ConsensusMessage, Entry, LaneId, LaneMessage, NodeId, NodeMessage, Role, Settings, SubmitStatus,
 };
 use lanecast_simulator::{Cluster, Delivery, LinkState, Load, NodeLimits, RareState, Topology};
 
@@ -305,4 +305,22 @@ fn crash_beside_a_voter_whose_disk_needs_seconds_for_its_backlog_delays_no_deliv
     cluster.start_node(lagging);
     cluster.wait_until(TIMEOUT, "a member leads", |cluster| cluster.find_leader(LANE).is_some());
     measure_delivery(&mut cluster);
+}
+
+/// See `journal/bugs/pauses-raise-failure-timeout.md`.
+#[test]
+fn earlier_pauses_prolong_no_failover_with_a_long_failure_timeout() {
+    for failure_timeout_ms in [600, 1000] {
+        let settings = Settings { failure_timeout_ms, ..Settings::default() };
+        let mut cluster = Cluster::start(Topology { settings, ..Topology::default() }, 1);
+        let [leader, successor, _] = get_members(&cluster);
+        for node in [leader, successor] {
+            cluster.pause_node(node);
+            cluster.run_for(Duration::from_millis(failure_timeout_ms * 7 / 2));
+            cluster.resume_node(node);
+            cluster.run_for(TIMEOUT);
+        }
+        cluster.crash_node(cluster.get_leader(LANE));
+        measure_delivery(&mut cluster);
+    }
 }
