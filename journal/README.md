@@ -209,7 +209,6 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [A second disk fault during a catch-up stops a lane](bug-second-disk-fault-stops-lane.md)
 - [`peak.toml` stalls for seconds without a fault](bug-stalls-at-peak-load.md)
 - [Two starved members of one lane limit the cluster](bug-two-starved-members.md)
-- [A node that had missed a resumption by 0.2.0 never adopted a later file](bug-upgrade-keeps-ended-suspension.md)
 
 ## Recently closed bugs
 

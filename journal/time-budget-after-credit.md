@@ -108,3 +108,23 @@ Two variants of the slow links, three runs each of the new build only:
 2. **No lookahead removes stalls.** [Replayed on real delays](lookahead-by-whole-delay.md#options), the best one gains 5 ms of the median and nothing of the p99.
 3. **Sending still takes three times the CPU time of computing**, in about 105 packets per round. That work was not started.
 4. The four changes were measured on a fleet only together. Their own gains are simulated or replayed, in their entries.
+
+## After the fixes of the controllers
+
+32 otherwise idle cores, data in memory, without LTO and without a run of 0.4.0 beside them. The first run had an intermediate build, and the second the one that [tolerates a varying delay](bugs/varying-delay-taken-for-queue.md).
+No run had a violation or an unanswered call. A star marks a late generator.
+
+| Workload | Figure | First run | Second |
+|---|---|---|---|
+| Two slow links | The median second's p99, ms, at the whole rate | 210* | 200* |
+| The same with [24 lanes on 12 nodes](bugs/two-slow-links-share-all-lanes.md) | That; the longest gap | 189; 736 | 154; 1,886 |
+| Stopping nodes | That p99; the worst second's; leader changes | 154; 405; 24* | |
+| `peak-region-loss.toml` | The longest gap, against a goal of 400 | 682* | 332 |
+| A region returns from a cut into a surge | The highest second's p99 from 4 s after the cut | 100* | |
+| A quarter of the postings are retried after 10 to 15 s | The highest second's p99 | 71 | |
+| [One of three nodes behind 0.5 MB/s](bugs/slow-link-node-is-reelected.md), on two cores | The longest gap of 20 trials | | 220 |
+
+The node that resigns without a transfer did not recur, so its cause is still unknown.
+
+Four of the seven `capacity_benchmark` tests failed in one run, all seven at once on four cores each: both bounds of 1.2 times the p99 after a stall and beside a flood, the mean share at ten times the capacity, and the share of `busy`
+in `overload_is_refused_as_busy_and_ends_without_a_restart`. They were not analysed, nor compared with an earlier build.

@@ -5,8 +5,8 @@
 **Cause.** `init` gave [distinct pairs](../append-limits.md#the-placement) only to nodes that lead one lane each. With two, three nodes shared all their six lanes. Those have 20 MB/s on average, so the two links had to divide them exactly, and
 to be over 90% full. In the simulator, two such members with a capacity of 3.4 lanes each also fall behind.
 
-**Fix.** Any multiple of the node count gets distinct pairs, so two nodes share the lanes of one leader at most. The same workload then acknowledged its whole rate, with a median second's p99 of 189 ms and a longest gap of 0.74 s
-(one run, on 32 otherwise idle cores).
+**Fix.** Any multiple of the node count gets distinct pairs, so two nodes share the lanes of one leader at most. The same workload then acknowledged its whole rate, with a median second's p99 of 189 and 154 ms, and a longest gap of 0.74 and 1.89 s
+(two runs, on 32 otherwise idle cores).
 
 **Test.** `nodes_that_lead_equally_many_lanes_share_those_of_one_leader_at_most`.
 
