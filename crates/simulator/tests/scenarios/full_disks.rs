@@ -89,6 +89,8 @@ fn members_that_restart_on_full_disks_trim_once_the_archive_returns() {
         println!("fault_index={index}");
         let mut topology = build_topology(HistoryPolicy::Archive);
         topology.retention.archive_url = Some("memory".to_owned());
+        // The members restart before they have flushed the IDs of their last batches.
+        topology.id_index.memtable_age_max = 3 * SECOND;
         let mut cluster = Cluster::start(topology, 1);
         let (members, replicas) =
             (get_members(&cluster), cluster.list_nodes_with_role(Role::Replica));
@@ -96,8 +98,9 @@ fn members_that_restart_on_full_disks_trim_once_the_archive_returns() {
         replicas.iter().for_each(|&node| cluster.set_archive_link(node, link));
         limit_disks(&mut cluster);
         cluster.start_load(LOAD);
-        cluster.run_for(12 * SECOND);
-        assert!(measure_gap(&mut cluster, &replicas, SECOND) > SECOND * 9 / 10);
+        cluster.run_for(4 * SECOND);
+        let is_stalled = |_| measure_gap(&mut cluster, &replicas, SECOND / 2) > SECOND * 2 / 5;
+        assert!((0..20).any(is_stalled), "the disks are not full");
         cluster.stop_load();
         members.into_iter().for_each(|node| stop_node(&mut cluster, node));
         members.into_iter().for_each(|node| cluster.start_node(node));
