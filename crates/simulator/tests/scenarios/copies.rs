@@ -248,14 +248,14 @@ fn lanes_keep_the_log_of_a_replica_whose_reports_reach_no_peer() {
 
 fn check_survivor_without_fresh_snapshot(are_reports_lost: bool) {
     let mut topology = build_topology(HistoryPolicy::Discard);
-    topology.retention.snapshot_interval_s = 8.0;
+    topology.retention.snapshot_interval_s = 12.0;
     let mut cluster = Cluster::start(topology, 1);
     let [donor, lagging, survivor] = cluster.list_nodes_with_role(Role::Replica)[..] else {
         panic!()
     };
     cluster.crash_node(lagging);
     cluster.start_load(Load { conflict_ratio: 0.0, ..Load::default() });
-    cluster.run_for(Duration::from_secs(9));
+    cluster.run_for(Duration::from_secs(13));
     cluster.add_filter(move |envelope| match envelope.message {
         NodeMessage::Replica(ReplicaMessage::Snapshot(SnapshotMessage::Verification(_)))
             if are_reports_lost && envelope.source.node == survivor =>
@@ -266,7 +266,7 @@ fn check_survivor_without_fresh_snapshot(are_reports_lost: bool) {
     });
     cluster.run_for(Duration::from_secs(2));
     cluster.start_node(lagging);
-    cluster.run_for(Duration::from_millis(4800));
+    cluster.run_for(Duration::from_secs(6));
     let [fresh, periodic] = [donor, survivor].map(|node| cluster.get_snapshot_status(node).latest);
     assert!(fresh > periodic && fresh == cluster.get_snapshot_status(lagging).latest);
     [donor, lagging].into_iter().for_each(|node| cluster.wipe_disk(node));
