@@ -13,7 +13,7 @@ The rejected options were compared by reading; none was built.
 |---|---|---|
 | Division | By time: a segment already lists blocks of consecutive positions | By lane, on the shards' replicas: a new format, a merge in every replay, and their threads are the busiest of all. |
 | Who decides | The writer assigns each span to the worker that has waited longest | [Span `n` to uploader `n mod U`](tail-shards.md#dividing-the-archive-a-first-design): one slow machine delays every U-th span, and a backlog has no boundaries that all replicas know. |
-| A span's size | 12 MiB, which is 32 ms | 128 rounds, as first designed, are 400 MB: over 2 s on one machine. |
+| A span's size | 12 MiB, which is 32 ms at the peak, and at most 0.5 s | 128 rounds, as first designed, are 400 MB: over 2 s on one machine. A limit of 1 s halves the objects at a light load, but simulated workers with little CPU then lagged by 1.75 to 2.25 s over eight seeds. |
 | Trust in a worker's results | It sends a checksum of the results and times in its blocks. The writer compares its own, which a peer has confirmed. | Waiting for the worker's own confirmation: another round trip, and no check of the times. |
 | Messages | Each request has all of a worker's jobs, and each reply all finished ones | Commands need retransmission and cancellation. A reply also shows that the worker is current, and its absence below cluster version 4 selects the writer. |
 | The old writer | Replaced: a full replica is its own only worker | |
@@ -44,7 +44,7 @@ One run of 80 s. The writer was killed at 25 s, and at 54 s the servers of centr
 | From the kill to the next writer | 0.46 s |
 | A span on a worker in west; in east, at the median | 0.35 to 0.45 s; **1.2 to 1.5 s** |
 | A worker's link, MB/s in; out | 50 to 120; 10 to 67 |
-| Trimming | Began at 55 s, and continued with two regions |
+| Trimming | Began at about 55 s. East and west continued to read back after the loss. |
 | Subscribers | **15 s behind at 35 s.** 855 had not ended 37 s after the load, so their rows were not checked. |
 
 - **One starved member slowed a whole region's workers.** Its host withheld 2.2 cores. Every span needs every lane, a history stream waited 500 ms twice before it left a member, and it forgot that with each span. Workers now wait

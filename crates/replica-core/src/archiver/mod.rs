@@ -81,6 +81,8 @@ pub(crate) struct ArchiverContext<'a, S> {
 
 struct Schedule {
     segment_interval: Duration,
+    /// The longest time that a span covers. With workers it is shorter, which leaves time to fetch or repeat it.
+    span_interval: Duration,
     segment_gap_min: Duration,
     /// An idle order gets a segment after this many rounds, so that lanes can trim their skips.
     idle_round_count: u64,
@@ -89,13 +91,14 @@ struct Schedule {
 impl Schedule {
     fn new(config: &ClusterConfig) -> Schedule {
         let segment_interval = SEGMENT_INTERVAL.min(config.retention.get_snapshot_interval());
-        let gap_min = match config.list_archive_workers().is_empty() {
-            true => segment_interval.mul_f64(0.8),
-            false => DIVIDED_SEGMENT_GAP_MIN.min(segment_interval / 2),
+        let (span_interval, segment_gap_min) = match config.list_archive_workers().is_empty() {
+            true => (segment_interval, segment_interval.mul_f64(0.8)),
+            false => (segment_interval / 2, DIVIDED_SEGMENT_GAP_MIN.min(segment_interval / 4)),
         };
         Schedule {
             segment_interval,
-            segment_gap_min: gap_min,
+            span_interval,
+            segment_gap_min,
             idle_round_count: config.get_snapshot_round_count(),
         }
     }

@@ -21,7 +21,7 @@ use lanecast_protocol::{
 use super::worker_pool::{PoolLimits, WorkerPool};
 use super::{ArchiverContext, MISSING_RESULTS, Schedule};
 
-/// A span ends at about this size, or after the segment interval. It is 32 ms at the peak rate.
+/// A span ends at about this size, or after its interval. It is 32 ms at the peak rate.
 const SPAN_BYTES: u64 = 12 << 20;
 /// The size of a transaction that is assumed until a span is uploaded.
 const TYPICAL_TRANSACTION_BYTES: u64 = 256;
@@ -100,7 +100,7 @@ impl Writer {
             && self.spans.len() < SPAN_COUNT_MAX
             && let Some(end) = self.select_end(now, schedule, context)
         {
-            self.next_span_at = now + schedule.segment_interval;
+            self.next_span_at = now + schedule.span_interval;
             let start = std::mem::replace(&mut self.end, end.clone());
             let job_id = self.insert_span(Span { start, end });
             has_room = self.pool.assign_job(now, job_id);

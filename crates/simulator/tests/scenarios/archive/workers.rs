@@ -54,7 +54,7 @@ fn wait_until_trimmed(cluster: &mut Cluster) {
 }
 
 #[test]
-fn archive_and_trimming_keep_up_with_a_stream_that_no_replica_can_receive() {
+fn archive_and_trimming_keep_up_with_a_stream_that_no_full_replica_can_receive() {
     let (mut cluster, full_replicas, workers) = start_divided_cluster(LARGE_LOAD);
     let limits = NodeLimits { cpu_bytes_per_s: Some(2_000_000), ..NodeLimits::default() };
     workers.iter().for_each(|&worker| cluster.set_node_limits(worker, limits));
