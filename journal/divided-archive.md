@@ -48,7 +48,7 @@ One run of 80 s. The writer was killed at 25 s, and at 54 s the servers of centr
 | Subscribers | **15 s behind at 35 s.** 855 had not ended 37 s after the load, so their rows were not checked. |
 
 - **One starved member slowed a whole region's workers.** Its host withheld 2.2 cores. Every span needs every lane, a history stream waited 500 ms twice before it left a member, and it forgot that with each span. Workers now wait
-  120 ms, and start with a member that has not failed in the last 16 s.
+  120 ms, and start with a member that has not failed in the last 60 s.
 - **Repeats were late, and then too many.** Twice the mean duration was 1.2 s with that tail, and a new writer repeated over 30 spans at once. It is now 1.5 times the median, for the first four.
 - **The shards' replicas were saturated before any fault.** Their threads were 0.9 to 0.97 busy with 150 tails each, against 0.55 on a worker, and [0.6 on an earlier fleet](subscribers-at-peak.md#where-the-time-went). They lagged by 1 to 14 s,
   and some skipped to snapshots, which empties their windows. A local profile of that build had a tenth of the thread in array helpers that LTO inlines.

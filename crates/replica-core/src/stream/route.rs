@@ -16,6 +16,8 @@ const PENALTY_MAX: Duration = Duration::from_millis(3200);
 const DELAY_PENALTY_FACTOR: u32 = 8;
 /// For this long, and for any penalty beyond `PENALTY_MAX`, a failure raises the next penalty.
 const FAILURE_MEMORY: Duration = Duration::from_secs(16);
+/// A lane that is opened again avoids a failed source for this long, since each attempt delays a whole span.
+const INITIAL_SOURCE_MEMORY: Duration = Duration::from_secs(60);
 /// The penalty in a backlog, in units of the stream's timeout. A longer timeout measures a rate better.
 const BACKLOG_PENALTY_FACTOR: u32 = 16;
 /// Between two sources that have failed, the less preferred one must be faster by this factor.
@@ -139,10 +141,10 @@ impl Route {
         self.candidates[0].source
     }
 
-    /// Returns the first source without a failure that still counts for its next penalty, or else the first one.
+    /// Returns the first source without a failure within `INITIAL_SOURCE_MEMORY`, or else the first one.
     pub fn select_initial_source(&self, time: DetectorTime) -> Endpoint {
         let has_no_failure = |candidate: &&Candidate| {
-            candidate.failure.is_none_or(|failure| !failure.is_remembered(time))
+            candidate.failure.is_none_or(|failure| time >= failure.time + INITIAL_SOURCE_MEMORY)
         };
         self.candidates.iter().find(has_no_failure).unwrap_or(&self.candidates[0]).source
     }

@@ -161,6 +161,11 @@ fn backlog_of_large_transactions_is_uploaded_in_parts() {
         ArchiveJobMessage::UploadReply { spans } => spans.iter().map(|span| span.byte_count).max(),
         _ => None,
     });
+    // The last three never write, and are ready before any writer starts.
+    workers[6..]
+        .iter()
+        .for_each(|&worker| cluster.set_archive_link(worker, ArchiveLink::default()));
+    cluster.run_for(Duration::from_secs(2));
     workers.iter().for_each(|&worker| cluster.set_archive_link(worker, ArchiveLink::default()));
     wait_until_archived(&mut cluster, 10);
     let byte_count = sizes.take().into_iter().max().unwrap();
