@@ -37,7 +37,8 @@ each majority with a hole elects a leader after a reboot.
 |---|---|---|
 | With five members, a voter whose fragment added nothing to a candidate refused its pre-vote, although a third had the entries. Nobody was elected. | `hole_simulation_with_five_members`, within 500,000 steps | A member compares a candidate with its contiguous log. |
 | After a reboot, each member requires the longest log that its disk check has found. If that has a hole, nobody campaigns. | Reading, after the first finding. The check now sets those bounds. | `HoleNotice` tells the peers that this log cannot campaign. |
-| Two followers that had taken turns, with two fragments each, elected nobody. A merge copied an earlier fragment only as far as its holder knew it to be committed, and the peer's next one started a few entries later. | A model reading the change. The random executions had not reached four holes; `alternating_holes` starts with five. | A merge also adopts the rest of such a fragment. |
+| Two followers that had taken turns, with two fragments each, elected nobody. A merge copied an earlier fragment only as far as its holder knew it to be committed, and the peer's next one started a few entries later. | A model reading the change. The random executions had not reached four holes; `alternating_holes` starts with five. | A candidate also adopts the rest of such a fragment. `alternating_holes` fails without that. |
+| At first a follower did so too. After a restart, a stale rest of a later term could replace backlog entries, which the leader would not send again. No entry is lost, since a majority holds a hole without this member, but the hole would stay until the next term. | The same model, by reading. It was not reproduced. | Only a candidate adopts, and its term resets the leader's progress. |
 
 It found no violation of safety. Seven exhaustive configurations have 7,000 to 1.4 million states, and four random ones 4 million steps together. A restart with asynchronous syncs and a batch did not finish in 200 s, so only the random executions combine all three.
 
@@ -73,6 +74,8 @@ before the last changes to the offers and windows: the longest gap was **36.4 s 
 
 A model that tested the change also found that a member with a hole counted as ready, so a rolling restart went on. Readiness now follows the contiguous log.
 
+The same model found that `restore plan --allow-minority` refused a sole survivor with a hole, because the inventory stated the fragment's commit index. It now states that of the contiguous log.
+
 ## What remains
 
 - **The only complete member fails** while the third has just returned. That one needs the whole fragment before it can lead. A leader with a hole could close rounds meanwhile, but admit nothing.
@@ -80,5 +83,6 @@ A model that tested the change also found that a member with a hole counted as r
 - **A full fragment** stops its lane until the hole is filled. The backlog's share of a saturated link rises with the fragment, so the order slows down first. No test reaches the limit.
 - **A follower whose path or syncs take over 300 ms more than a round trip** gets almost no backlog for at least 2 s, until its window's limit is lifted.
 - **`lane recover` cannot join a fragment to another member's log.** With five members and two survivors that needs a restore from the archive.
+- On saturated CPUs, a model that tested real processes saw gaps of 2.0 to 2.8 s. In the longest, the leader resigned 20 ms before the voter deferred, and the voter pushed its vote to the dead member.
 - `restore plan` does not count a directory with a fragment as a voter's. With two of them, its refusal asks for inventories that it has.
 - A candidate adopts part of a fragment only if that part ends in a later term than its own log. Over 8 MiB of an earlier term, against a deposed leader's suffix, would wait for the absent member.

@@ -174,7 +174,12 @@ impl Member {
 
     /// Copies the rest of a fragment that the contiguous log has reached, if that is more up to date. Those entries may
     /// have been committed without this member's knowledge, and a peer's fragment may start after them.
+    ///
+    /// Only a candidate does so. They may instead be stale, and replace a backlog that a leader would not send again.
     fn adopt_earlier_fragment(&mut self, output: &mut MemberOutput) -> bool {
+        if !matches!(self.state, MemberState::Candidate { .. }) {
+            return false;
+        }
         let log = self.get_contiguous_log();
         let (commit, end) = (log.get_commit_point().id, log.get_last().to_log_end());
         let Some(fragment) = (self.iter_fragments())
@@ -185,6 +190,7 @@ impl Member {
         let entries = Vec::from_iter(fragment.iter_after(commit.index).cloned());
         let record_count = output.records.len();
         self.copy_entries(entries, output);
+        self.repeat_vote_requests();
         output.records.len() > record_count
     }
 
@@ -206,6 +212,11 @@ impl Member {
         self.remove_fragments();
         self.truncation_count += 1;
         output.records.push(WalRecord::FragmentsEnd { lane: self.lane });
+        self.repeat_vote_requests();
+    }
+
+    /// Lets a candidate ask again after its next sync.
+    fn repeat_vote_requests(&mut self) {
         if let MemberState::Candidate { has_requested_votes, .. } = &mut self.state {
             *has_requested_votes = false;
         }

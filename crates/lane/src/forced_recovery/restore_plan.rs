@@ -27,7 +27,7 @@ pub struct LogInventory {
     voters: Vec<MemberId>,
     /// Consecutive, from at most `commit_index` through the last entry.
     points: Vec<LogPoint>,
-    /// It exceeds the last entry if the ID index or a fragment has a committed entry that the log lacks.
+    /// It exceeds the last entry if the ID index has a batch that the log lacks.
     commit_index: LogIndex,
     order_points: Vec<OrderPoint>,
     batches: LaneBatches,
@@ -54,10 +54,7 @@ impl LogInventory {
             term: member.get_term(),
             voters: log.get_weighted_voters().to_vec(),
             points,
-            commit_index: log
-                .get_commit_index()
-                .max(member.get_log().get_commit_index())
-                .max(indexed_through),
+            commit_index: log.get_commit_index().max(indexed_through),
             order_points: order_points.chain([log.get_totals().order_point]).collect(),
             batches: describe_batches(member.get_lane(), log, usize::MAX, stored_positions),
         }
