@@ -54,6 +54,34 @@ One run of 80 s. The writer was killed at 25 s, and at 54 s the servers of centr
   and some skipped to snapshots, which empties their windows. A local profile of that build had a tenth of the thread in array helpers that LTO inlines.
 - **The subscribers did not slow the order,** which held its rate throughout. Their load machines had 0.6 to 3.1 idle cores.
 
+## Second run
+
+136 other machines, with 6 shards on 12 replicas and 8 workers per region, and 13 servers in the store. The build was `5282bfbf` with LTO, which has the 120 ms and the median, and remembers a member for 16 s. The same load and faults, once.
+**These hosts were starved:** 26 of the 123 machines outside the store lost a core or more, up to 2.5. The generator's p99 lag was 109 ms.
+
+| Figure | Until the region's loss at 54 s |
+|---|---|
+| Acknowledged per second | 1.5 million, with dips to 0.5 and 0.4 million at 35 and 43 s |
+| Archive: each second's longest lag | Mostly 0.9 to 2.0 s in the first 24 s, with **3.1** at 10 s. Then **up to 3.0**, and 4.4 at a dip of the order. |
+| The same around the writer's kill | 1.8 to **2.5 s** |
+| A span: median; 90% | 0.48; 1.0 s under the first writer, and 0.80; 1.3 under the second |
+| Subscribers: each second's longest delay after the acknowledgement | Mostly 1.0 to 2.2 s, and **2.3 to 4.8** from 8 to 14 s |
+| Threads of six replicas of shards in east | 0.52 to 0.64 busy. The gains of LTO and of six shards were not separated. |
+
+**The loss then stopped the order for 22 s.** A lane node whose host withheld 1.9 cores had received 12 of its 32 MB/s, and was 34 s behind in one lane at 40 s. That lane needed it for a majority, and it spent the
+stall receiving about 50 MB/s. This build lacked `6711168f`, with which a voter confirms new entries before it has its backlog. The banks' backlog had not drained 22 s after the load, so **no row of this run was checked**. While it drained,
+the archive was up to 11 s behind and changed its writer three times; that cause was not examined.
+
+**The restore.** In a further run on these machines, every node was killed at 13 s. A checkpoint (38 s) and `restore --new-epoch --from-archive` (19 s) on one of them gave a cluster that served a balance at position 12,717,847. The first
+missing position had been applied **1.77 s** before the kill. The archive's lag in that run was 1.1 to 1.8 s.
+
+## What stands in the way
+
+- **The target is not shown:** 2 s for the archive and the subscribers through both faults, with every row checked. A start of 153 machines for 8 shards failed, and the later fixes have not run at this size.
+- The archive waits for its slowest span. In the second run the median span took 1.3 to 2.2 times as long as west's in the first. Starved workers, members and store servers all took part, and their shares were not measured.
+- A takeover adds about 1 s: 0.46 for the succession, and a span again. Handing over finished spans would remove the second part.
+- The replicas of a shard forward to each other, so the starved ones still delay subscribers. [The other open points](subscribers-at-peak.md#what-stands-in-the-way) were not attempted.
+
 ## Rehearsals
 
 | Machines | Load | Outcome |
