@@ -149,7 +149,7 @@ async fn copy_loads_a_checkpoint_to_confirm_its_donor_beside_a_pruned_archive() 
     let mut cluster = start_cluster().await;
     let mut calls = run_business_day(&cluster, 1).await;
     trim_positions(&cluster, "trimmed").await;
-    write_checkpoint(&cluster).await;
+    let checkpoint_field = format!("position={} ", write_checkpoint(&cluster).await);
     cluster.run_operation(PRUNE).await;
     calls.extend(run_business_day(&cluster, 2).await);
     archive_whole_order(&cluster).await;
@@ -158,19 +158,28 @@ async fn copy_loads_a_checkpoint_to_confirm_its_donor_beside_a_pruned_archive() 
     REPLICA_NAMES.iter().for_each(|name| cluster.wipe_node(name).unwrap());
     let [donor, copy] = [REPLICA_NAMES[0], REPLICA_NAMES[1]];
     cluster.restart_node(donor).unwrap();
-    wait_for_log_line(&cluster, donor, "results are withheld").await;
-    // The donor's snapshot of the checkpoint, which counts as confirmed, is then unreadable.
+    wait_until("the donor stores a snapshot after the checkpoint's position", async || {
+        let log = cluster.read_log(donor);
+        let mut lines = log.lines().skip_while(|line| !line.contains("loaded a checkpoint"));
+        lines.any(|line| line.contains("stored a snapshot") && !line.contains(&checkpoint_field))
+    })
+    .await;
+    // Its snapshots at that position count as confirmed. They are then unreadable, and all later ones are unconfirmed.
     let snapshots = cluster.get_directory().get_node_data_path(donor).join("replica/snapshots");
-    let mut paths =
-        Vec::from_iter(fs::read_dir(snapshots).unwrap().map(|file| file.unwrap().path()));
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == "state"));
-    fs::write(paths.iter().min().unwrap(), b"").unwrap();
+    for path in fs::read_dir(snapshots).unwrap().map(|file| file.unwrap().path()) {
+        if path.extension().is_some_and(|extension| extension == "state") {
+            fs::write(path, b"").unwrap();
+        }
+    }
 
     let archive = cluster.get_directory().get_path().join("archive");
     fs::rename(&archive, archive.with_extension("moved")).unwrap();
     fs::write(&archive, b"").unwrap();
+    let count_restores =
+        |cluster: &TestCluster| cluster.read_log(copy).matches("restored a peer's").count();
+    let earlier_count = count_restores(&cluster);
     cluster.restart_node(copy).unwrap();
-    wait_for_log_line(&cluster, copy, "restored a peer's snapshot").await;
+    wait_until("the replica is a copy", async || count_restores(&cluster) > earlier_count).await;
     fs::remove_file(&archive).unwrap();
     fs::rename(archive.with_extension("moved"), &archive).unwrap();
     wait_for_log_line(&cluster, copy, "loaded a checkpoint").await;
