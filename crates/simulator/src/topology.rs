@@ -47,6 +47,8 @@ pub struct Topology {
     pub retention: RetentionConfig,
     pub snapshots: SnapshotOptions,
     pub wal_segment_bytes: u64,
+    /// The `memory_bytes_max` of the clients that a cluster starts with, if not the default.
+    pub client_memory_bytes_max: Option<usize>,
     pub id_index: IdIndexOptions,
     /// A sync, a read or a group of ID commands takes half of this to all of it.
     pub disk_latency: Duration,
@@ -83,6 +85,7 @@ impl Default for Topology {
             retention: RetentionConfig::default(),
             snapshots: SnapshotOptions::default(),
             wal_segment_bytes: WalOptions::default().segment_bytes,
+            client_memory_bytes_max: None,
             id_index: IdIndexOptions {
                 memtable_record_count: 4096,
                 memtable_age_max: Duration::from_millis(100),

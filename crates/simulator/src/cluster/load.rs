@@ -54,7 +54,10 @@ pub(super) struct LoadGenerator {
 impl Cluster {
     pub(super) fn add_default_clients(&mut self) {
         for client_id in (0..=self.config.regions.len() as u32).map(ClientId) {
-            self.add_client(ClientSetup { client_id, ..ClientSetup::default() });
+            let mut setup = ClientSetup { client_id, ..ClientSetup::default() };
+            let bytes_max = &mut setup.options.memory_bytes_max;
+            *bytes_max = self.topology.client_memory_bytes_max.unwrap_or(*bytes_max);
+            self.add_client(setup);
         }
         for bank in 1..=BANK_COUNT {
             let (first, owner, mut payload) = (AccountId(bank.into()), ClientId(bank), Vec::new());

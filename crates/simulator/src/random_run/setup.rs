@@ -19,6 +19,7 @@ pub fn draw_topology(random: &mut Random) -> Topology {
     // The last fault must leave a gateway, an aggregator and a replica.
     let lane_node_count = member_count.max(2) + choose_item(random, &[0, 0, 0, 0, 1]);
     Topology {
+        client_memory_bytes_max: None,
         has_node_groups: false,
         region_count: choose_item(random, &[1, 2, 3, 3, 3, 3]),
         rtt_ms: choose_item(random, &[defaults.rtt_ms, defaults.rtt_ms, [2, 4, 5], [80, 10, 70]]),

@@ -149,8 +149,14 @@ fn replicas_use_their_saturated_links_with_every_seed() {
 
 fn check_saturated_links(seed: u64) {
     const DURATION_S: u32 = 40;
-    let topology =
-        Topology { lane_count: 12, lane_node_count: 6, replica_count: 12, ..Topology::default() };
+    // At the least ratio, 33 MB of each bank's payloads wait for their results, which the default does not hold.
+    let topology = Topology {
+        lane_count: 12,
+        lane_node_count: 6,
+        replica_count: 12,
+        client_memory_bytes_max: Some(40 << 20),
+        ..Topology::default()
+    };
     let mut cluster = start_cluster_with_seed(topology, seed);
     let replicas = cluster.list_nodes_with_role(Role::Replica);
     let link_bytes_per_s = STREAM_BYTES_PER_S / 2;
