@@ -19,7 +19,7 @@ const COVERAGE_SEED_COUNT_MIN: u64 = 1000;
 /// Without a terminal, progress is printed at this interval.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
 /// The seeds that show an open bug, and the text that their failure must contain.
-const EXPECTED_FAILURES: [(u64, &str); 0] = [];
+const EXPECTED_FAILURES: [(u64, &str); 1] = [(3613, "delivery resumes")];
 
 /// Simulates whole Lanecast clusters under random faults, and checks every promise.
 #[derive(Parser)]

@@ -55,8 +55,12 @@ impl Backfill {
         // Those of them that no snapshot of this replica can rebuild.
         let mut unreplayable_gaps = HashSet::new();
         while !self.is_stopped() {
-            self.catalog.check_segments(|| self.is_stopped());
+            // The index may open at any time. Its segments must be checked before a rebuild, which can take long.
             let gaps = self.catalog.list_gaps();
+            self.catalog.check_segments(|| self.is_stopped());
+            if gaps != self.catalog.list_gaps() {
+                continue;
+            }
             retry_times.retain(|gap, _| gaps.contains(gap));
             failed_gaps.retain(|gap| retry_times.contains_key(gap));
             unreplayable_gaps.retain(|gap| retry_times.contains_key(gap));
