@@ -169,6 +169,8 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 ## Code and verification
 
 - [Assumptions about the kernel and libraries](assumptions.md)
+- [Why each exception to the promises stays](exceptions.md)
+- [Tests that had been weakened, and are strict again](restoring-weakened-tests.md)
 - [Checks of 0.3.0 outside CI](checks-of-0.3.0.md)
 - [Checks of 0.4.0 outside CI](checks-of-0.4.0.md)
 - [CI's stages run side by side](ci-stages.md)
@@ -205,6 +207,9 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [One damaged page on each member lost a lane's trimmed IDs](bug-id-index-is-never-scrubbed.md)
 - [A replica on a link that barely exceeds the stream](laggard-on-a-tight-link.md)
 - [Moves stop a lane whose majority runs](bugs/moves-that-stop-a-lane.md)
+- [A crash just after slow links takes over 2 s](bug-learned-timeouts-add-up.md)
+- [A pending resend is paid once it drops its `InstrId`](bug-pending-resend-drops-instruction-id.md)
+- [A follower that is cut from its leader relays nothing](bug-relay-has-one-hop.md)
 - [A 0.4.0 command pays without claims after the upgrade](bug-previous-client-pays-without-claims.md)
 - [A second disk fault during a catch-up stops a lane](bug-second-disk-fault-stops-lane.md)
 - [`peak.toml` stalls for seconds without a fault](bug-stalls-at-peak-load.md)
@@ -214,6 +219,17 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 
 [`bugs/`](bugs) has the earlier ones too.
 
+- [A corrected resend was paid twice if an earlier day had used its `TxId`](bugs/reused-txid-pays-resend-twice.md)
+- [A transfer was paid after the cancellation of its reused `TxId`](bugs/reused-txid-ignores-cancellation.md)
+- [A transfer was paid after its `UETR` was cancelled in capitals](bugs/capital-uetr-ignores-cancellation.md)
+- [With `--dated-ids`, a resend with a new date and without its `UETR` was paid twice](bugs/dated-resend-pays-twice.md)
+- [A rejected transfer was `ACSC` when it was resent without its equal neighbour](bugs/partial-resend-settles-rejected-transfer.md)
+- [A resend escaped `cancel --file` if one reference was already cancelled](bugs/file-cancellation-claims-nothing.md)
+- [With discarded history, `cancel --file` reported an unpaid transfer as `posted`](bugs/cancel-reports-other-payment.md)
+- [A third version paid a transfer of 0.4.0 again](bugs/third-version-pays-earlier-release-again.md)
+- [`node remove` accepted the last running full replica](bugs/removal-of-last-running-full-replica.md)
+- [A restore accepted a renamed home region that its sample missed](bugs/restore-sample-misses-quiet-region.md)
+- [A rebuild of statements could start before the segments were checked](bugs/rebuild-precedes-segment-check.md)
 - [A transfer stayed pending with the advised `UETR`](bugs/advised-uetr-stays-pending.md)
 - [A varying delay starved a follower and throttled lanes](bugs/varying-delay-taken-for-queue.md)
 - [Earlier pauses raised the failure timeout beyond 2 s](bugs/pauses-raise-failure-timeout.md)
