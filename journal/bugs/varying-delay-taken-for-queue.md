@@ -58,6 +58,8 @@ Most of the work was to keep a real queue from passing for jitter, since a toler
 
 - The first verdict takes 1 to 4 s, and a lane pays for it with that latency. With the delays of `random_delay_beside_an_absent_member_throttles_no_lane`, an expected failure, the p99 of the first 10 s is 2.9 to 4.0 s, and then under 2.
   The probes there measure the right base, which the next low delay replaces. Keeping it was not tried.
+- `two_followers_keep_up_with_a_random_input_delay` passed with four seeds, and fails with its own since voters confirm entries before their backlog. A follower lacks 2.2 s of a lane 6 s after its limits have ended.
+  Inference: the new window of a backlog takes the same delay for a queue. No fix was tried.
 - With such a delay on **all** links in both directions, a commit takes up to 1 s. In an intermediate build the p99 was 0.6 to 4.4 s, against 1.1 to 15 before, and still 16 s with random delays of up to 500 ms.
 - A real queue can still pass for jitter, as in that last row, and is then up to 0.8 s long for some seconds. A time stamp on the heartbeats would tell them apart on a link with fair queues.
 

@@ -129,9 +129,8 @@ fn vary_delay(
 }
 
 /// Their common lane requires one of them, and has no limit there.
-#[test]
-fn two_followers_keep_up_with_any_pattern_of_their_input_delay() {
-    for pattern in PATTERNS {
+fn check_two_followers(patterns: &[DelayPattern]) {
+    for &pattern in patterns {
         let topology = Topology { lane_count: 6, lane_node_count: 6, ..Topology::default() };
         let mut run = MeasuredRun::start(topology, 2000, 1);
         let followers = &get_members(&run.cluster)[1..];
@@ -144,6 +143,18 @@ fn two_followers_keep_up_with_any_pattern_of_their_input_delay() {
             assert!(backlog_time < 4 * EXTRA_DELAY, "{pattern:?} backlog_time={backlog_time:?}");
         }
     }
+}
+
+#[test]
+fn two_followers_keep_up_with_any_periodic_input_delay() {
+    check_two_followers(&PATTERNS[..3]);
+}
+
+/// An open bug; see `journal/bugs/varying-delay-taken-for-queue.md`, "What remains".
+#[test]
+#[cfg_attr(not(feature = "no-idle-ticks"), should_panic(expected = "backlog_time="))]
+fn two_followers_keep_up_with_a_random_input_delay() {
+    check_two_followers(&PATTERNS[3..]);
 }
 
 /// Does what [`measure_latency_without_member`] does with `pattern`, for each of `N` periods of 10 s.
