@@ -207,6 +207,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [One damaged page on each member lost a lane's trimmed IDs](bug-id-index-is-never-scrubbed.md)
 - [A replica on a link that barely exceeds the stream](laggard-on-a-tight-link.md)
 - [Moves stop a lane whose majority runs](bugs/moves-that-stop-a-lane.md)
+- [The backlog of a stall on limited links drains late](bug-stall-on-limited-links.md)
 - [A crash just after slow links takes over 2 s](bug-learned-timeouts-add-up.md)
 - [A pending resend is paid once it drops its `InstrId`](bug-pending-resend-drops-instruction-id.md)
 - [A follower that is cut from its leader relays nothing](bug-relay-has-one-hop.md)

@@ -128,18 +128,3 @@ The node that resigns without a transfer did not recur, so its cause is still un
 
 Four of the seven `capacity_benchmark` tests failed in one run, all seven at once on four cores each: both bounds of 1.2 times the p99 after a stall and beside a flood, the mean share at ten times the capacity, and the share of `busy`
 in `overload_is_refused_as_busy_and_ends_without_a_restart`. They were not analysed, nor compared with an earlier build.
-
-### A stall on limited links
-
-`capacity::backlog_of_a_stall_drains_at_80_percent_of_capacity` fails now and then on an idle machine. One debug build had a switch for each part of the controllers' fixes, and ran four copies at once, on four cores each:
-
-| Switched off | Failures of 4 |
-|---|--:|
-| Nothing | 1 |
-| The window's tolerance of jitter | 0 |
-| That, and its keeping of the rate | 2 |
-| Those, the follower's tolerance and the replies' queue | 3 |
-| Those, and the changes of the lateness | 2 |
-
-So those fixes are not its cause. In every failure a node was degraded and the input was limited, and a call took 2.6 to 5.7 s after the backlog should have drained. The logs of the passing runs were not kept, and no earlier commit was run.
-`capacity::overload_is_refused_as_busy_and_ends_without_a_restart` passed all 20 runs beside it, and failed one earlier run.

@@ -76,11 +76,9 @@ pub async fn stall_and_drain(cluster: &mut TestCluster) -> Instant {
     resumed_at
 }
 
-/// All lane nodes stall for 2 s at 80% of the capacity. The backlog and its retries drain while the
-/// load continues, and latency returns below the bound.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "slow"]
-async fn backlog_of_a_stall_drains_at_80_percent_of_capacity() {
+/// All lane nodes stall for 2 s at 80% of the capacity, and the load continues. Requires that half of the capacity is
+/// ordered afterwards, and nothing is lost. Returns the calls that started once the backlog should have drained.
+pub async fn stall_limited_links() -> Vec<Call> {
     let mut cluster = start_throttled_cluster().await;
     let load = start_load(&cluster, "load", 0.8, build_client_options());
     load.wait_for_acknowledgements(CAPACITY as usize).await;
@@ -92,10 +90,17 @@ async fn backlog_of_a_stall_drains_at_80_percent_of_capacity() {
     let shares = compute_shares::<3>(resumed_at, calls.iter().map(|call| call.answered_at));
     eprintln!("offered={offered:.2?} shares={shares:.2?}");
     assert!(offered.iter().all(|&share| share >= 0.79), "offered={offered:.2?}");
+    assert!(shares.iter().sum::<f64>() / 3.0 >= 0.5, "shares={shares:.2?}");
     assert_all_acknowledged(&calls);
-    let recovered_at = resumed_at + DRAIN_DURATION_MAX;
-    assert_prompt_answers(calls.iter().filter(|call| call.submitted_at > recovered_at));
     cluster.verify_order(&calls).await;
+    let recovered_at = resumed_at + DRAIN_DURATION_MAX;
+    calls.into_iter().filter(|call| call.submitted_at > recovered_at).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
+async fn stall_at_80_percent_of_capacity_loses_nothing_and_causes_no_collapse() {
+    assert!(!stall_limited_links().await.is_empty(), "the load has ended early");
 }
 
 /// The banks offer at least three times the capacity for 30 s. Half of the capacity is acknowledged

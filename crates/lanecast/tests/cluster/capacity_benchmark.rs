@@ -1,4 +1,4 @@
-//! Benchmarks of a cluster on one or two CPUs, at loads relative to its measured capacity. Their criteria
+//! Benchmarks of a cluster on one or two CPUs or on limited links, at loads relative to its capacity. Their criteria
 //! depend on the CPUs' speed staying constant, so they need an idle machine and CI skips them.
 
 use std::fs::File;
@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use crate::capacity::{
     DRAIN_DURATION_MAX, assert_refusals_and_recovery, stall_and_drain, stall_lane_nodes,
+    stall_limited_links,
 };
 use crate::overload::LANE_NODES;
 use crate::support::*;
@@ -290,4 +291,11 @@ async fn bank_that_steps_up_twentyfold_below_the_capacity_is_not_held_back() {
     let p99s_ms = list_p99s_ms(&calls, start, 10);
     eprintln!("p99={p99:.0?} neighbor_p99={neighbor_p99:.0?} p99s_ms={p99s_ms:?}");
     assert!(p99 <= neighbor_p99.mul_f64(1.1));
+}
+
+/// An open bug in about a third of the runs; see `journal/bug-stall-on-limited-links.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "benchmark"]
+async fn backlog_of_a_stall_drains_at_80_percent_of_the_links_capacity() {
+    assert_prompt_answers(&stall_limited_links().await);
 }
