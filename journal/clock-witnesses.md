@@ -51,3 +51,10 @@ Random runs again expect P4 in clusters of two lane nodes.
 
 If all running nodes share a host and a lane node of another one is down, clients without a clock wait. That machine's clocks and messages are the same after a suspension of any length as
 after none, so a time that it confirmed alone could be early without limit. Native clients continue, because they bring a clock. Likewise, two machines whose clocks differ need a third.
+
+## Leads
+
+A model found these by reading, and reproduced none.
+
+- Witnesses need cluster version 4, and the readiness check does not. Before `upgrade finalize`, two lane nodes on one host are not ready while the third restarts.
+- A restart forgets which lane nodes have answered. If the only remote ones hold no lanes, processes on one suspended machine could then confirm an early time.

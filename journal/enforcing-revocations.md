@@ -40,3 +40,11 @@ certificates, as for `node replace`.
 | A starting node believes its peers' revocations, so one stolen node key can make it refuse valid certificates | An emptied node has no other source. Signatures could not be required: entries from earlier releases and from edits by hand have none, and the authority's key is offline. The same peer can isolate the node with one `Revoked`, and nodes are trusted for the order itself. |
 | An old copy of the directory issues a certificate to a revoked bank if no node can be asked | The copy has the bytes that the current directory had before the revocation, and the machine with the authority's key may be offline by design. A suspension names the client's ID, and holds against that certificate, so the manual ends a membership with both. |
 | Any replica's key submits timer transactions as the operator | Whether a timer is due follows from the state, which gateways and leaders lack. A replica that lags submits a timer that is no longer due, so each state machine must check at the apply anyway. |
+
+## Leads
+
+A model found these by reading, and reproduced none.
+
+- A received access table is checked only for its size. A stolen operator key can suspend the operator or revoke every node, and a resumption record of `u32::MAX` makes a suspension irreversible.
+- The answer `Revoked` counts as stored, so the operator's own revocation can succeed before it is durable.
+- A node with a later resumption that misses the directory's probe counts as enforcing a suspension, while it serves the bank.

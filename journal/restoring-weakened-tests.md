@@ -19,5 +19,7 @@ The reviews of 0.4.0 listed them: [the lookahead](test-review-0.4.0-lookahead.md
 | The random runs' pair of replicas | Stricter, but skipped if the survivor's history is already discarded. Nothing counts how often. |
 | The simulator's check of a restore | It compares the members' log ends with the disk, and no longer with the inventory. |
 | The archive's test of apply-only replicas | It no longer asserts that those which are no workers write nothing. |
+| The expected failure of slow forwarders | It searches 192 seeds instead of 48. |
+| The test of a suspended machine in `faults/clocks.rs` | It resumes the witnesses before the lane node restarts, so a recovery through that node alone is untested. |
 
-Nobody but their author has read the changed tests of clocks and revocations.
+Models that had not written these changes reviewed them, by reading.
